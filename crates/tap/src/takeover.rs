@@ -85,7 +85,7 @@ impl Window {
     /// Also says how much later it dates a frame than the mark's capture, if that can be told.
     pub fn seam(&self, mark: &TapMark) -> Result<(Seam, Option<i64>), SliceError> {
         if let Some(skew) = self.skew(mark) {
-            let seam = match self.cut(mark, skew)? {
+            let seam = match self.cut(mark, skew, false)? {
                 Some(seam) => seam,
                 None => {
                     self.gap_until(mark.until.saturating_add_signed(skew).saturating_add(NEAR))?
@@ -96,12 +96,14 @@ impl Window {
         let (seam, lag) = match self.lag(mark)? {
             Lag::Awaited => (WAIT, None),
             Lag::Unknown => (self.without_lag(mark)?, None),
-            Lag::Known(lag) => match self.cut(mark, lag)? {
-                Some(seam) => (seam, Some(lag)),
-                None => (self.without_lag(mark)?, Some(lag)),
-            },
+            found @ (Lag::Known(lag) | Lag::Told(lag)) => {
+                match self.cut(mark, lag, matches!(found, Lag::Told(_)))? {
+                    Some(seam) => (seam, Some(lag)),
+                    None => (self.without_lag(mark)?, Some(lag)),
+                }
+            }
             // Nothing is doubled either way, but it may pass over a whole round.
-            Lag::OrNextRound(lag) => match self.cut(mark, lag)? {
+            Lag::OrNextRound(lag) => match self.cut(mark, lag, false)? {
                 Some(Seam::Whole(settled) | Seam::Doubtful(settled, _)) => {
                     (Seam::Gap(settled, mark.until.saturating_add_signed(lag.max(0))), None)
                 }
@@ -122,8 +124,8 @@ impl Window {
         Ok((struck >= SURELY_SEEN && missing == 0).then_some(Seam::Gap(settled, end)))
     }
 
-    /// `None` if the edge does not fit.
-    fn cut(&self, mark: &TapMark, lag: i64) -> Result<Option<Seam>, SliceError> {
+    /// `None` if the edge does not fit, or if the frames speak against a lag that `is_hearsay`.
+    fn cut(&self, mark: &TapMark, lag: i64, is_hearsay: bool) -> Result<Option<Seam>, SliceError> {
         let ours = |time: Time| time.saturating_add_signed(lag);
         let (seam, is_one_interface) = (ours(mark.until), self.skew(mark).is_some());
         let margin = if is_one_interface { 0 } else { NEAR };
@@ -169,6 +171,9 @@ impl Window {
             Balance::Uneven if awaits(seam.saturating_add(FAR)) => return Ok(Some(WAIT)),
             Balance::Uneven => false,
         };
+        if is_hearsay && (!is_balanced || doubtful > 0) {
+            return Ok(None);
+        }
         let has_lost_more = self.overdue_from(&settled, mark, lag).is_some() && from < began
             || !is_one_interface && self.has_refused_just_before(seam);
         Ok(Some(match doubtful {

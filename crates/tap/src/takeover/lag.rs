@@ -10,8 +10,11 @@ use crate::sightings::Witness;
 /// Either mirror can hold a frame up, so the lag is the median of so many.
 const VOTES: usize = 5;
 
+#[derive(Clone, Copy)]
 pub(super) enum Lag {
     Known(i64),
+    /// No frame bears it out. It may be that of an earlier capture of this port, with another clock.
+    Told(i64),
     /// The capture began too late to rule out that the wire has repeated the mark's last frames.
     OrNextRound(i64),
     /// The mark's capture was young, and this one has yet to see whether its frames recur.
@@ -42,7 +45,7 @@ impl Window {
         }
         votes.sort_by_key(|vote| vote.lag);
         let Some(&Vote { lag, .. }) = votes.get(votes.len().saturating_sub(1) / 2) else {
-            return Ok(told.map_or(Lag::Unknown, Lag::Known));
+            return Ok(told.map_or(Lag::Unknown, Lag::Told));
         };
         let agrees = |other: i64| other.abs_diff(lag) <= NEAR;
         let agreeing = || votes.iter().filter(|vote| agrees(vote.lag));
@@ -50,7 +53,8 @@ impl Window {
         let may_skip = agreeing().all(|vote| vote.may_be_later);
         Ok(match told {
             _ if !(may_double || may_skip) => Lag::Known(lag),
-            Some(told) => Lag::Known(if agrees(told) { lag } else { told }),
+            Some(told) if agrees(told) => Lag::Known(lag),
+            Some(told) => Lag::Told(told),
             None if may_double && self.grows && self.span.end < mark.until.saturating_add(FAR) => {
                 Lag::Awaited
             }

@@ -654,3 +654,22 @@ fn refusals_that_end_just_before_the_seam_may_lie_after_the_mark() {
     });
     assert_eq!(seams, [Seam::Whole(Settled::before(1)), Seam::Doubtful(Settled::before(1), None)]);
 }
+
+/// The wire has only loops, so no frame tells the lag. The mark has that of the port's last capture.
+#[test]
+fn a_lag_that_is_only_told_doubles_no_frame_if_the_clock_has_changed_since() {
+    let mut theirs = wire(20 * MS, |n| n % 7);
+    theirs.extend(wire(9 * MS, |n| 100 + n % 4));
+    theirs.extend(wire(31 * MS, |n| 200 + n % 3));
+    theirs.sort_unstable();
+    let mut mark = capture(&theirs, 0, 0..MARK_AT).pop().unwrap().tap.mark;
+    mark.lags = vec![(1, 0)];
+    let (ours, span) = (delayed(&theirs, 110 * MS), 6 * SECOND..14 * SECOND);
+    let had = theirs.partition_point(|it| it.0 < MARK_AT);
+    let had = had - ours.partition_point(|it| it.0 < span.start);
+    let chunks = capture(&ours, 1, span.clone());
+    let window = Window::new(chunks, EPOCH + span.start..EPOCH + span.end, true);
+    let (seam, _) = window.seam(&mark).unwrap();
+    let Seam::Gap(settled, _) = seam else { panic!("{seam:?}") };
+    assert!(settled.end >= had, "{settled:?}");
+}
