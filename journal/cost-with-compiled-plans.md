@@ -29,7 +29,8 @@ dc835ae5 ran `testing/scale/one_tap.py` on `seine gen seed=5,rate=1M,seconds=4,c
 | Run | Result |
 |---|---|
 | `drain m.pcap --ingress-cores 0-15`, second and third rounds | 8.5 and 9.0 Mpps, at 639 and 635 ns of CPU a frame. The first round's line was not kept. All 12M frames of the three were accepted. |
-| `sustain m.pcap --rounds 1`, which asks for 15 Mpps for 60 s | None. It had not ended after about 150 s, and was stopped. The cause was not traced. |
+| `sustain m.pcap --rounds 1`, which asks for 15 Mpps for 60 s | None. It had not ended after about 150 s, and was stopped. It had not hung: its senders had 900M frames to send, however long that took. They now stop in time. |
+| `sustain m.pcap --rounds 1 --ring 1024` later, with 9f7cb68f and 2 s of that mix, all on four cores | 0.20 Mpps at a load of 96, and 0.54 Mpps at a load of 70 to 110, each for 60 s with every frame accepted. That was all that two shared cores could send. Ingress took 476 and 560 ns a frame, and the nodes 1,625 and 1,136. |
 
 So the aim of draining 40 Mpps was missed, and 15 Mpps for a minute is not shown. `seine bench history --millions 1000` was not run, for lack of time.
 

@@ -88,3 +88,21 @@ In both a takeover lists a gap that it cannot rule out, no frame is lost there, 
 |---|---|
 | 7200000091 | The standby is 0.3 s late and takes over a source that is 0.9 s old, so no frame has told the lag. That gap is a stated limit. The checker excuses 0.3 s from its start, and the event's wait reached back only to its end. The checker was left as it is. |
 | 7200000602 | The writer's spool is full, and its ring drops frames at the mark. The standby has them, but began 0.16 s before the mark, so it had no sum from before the drops, and listed drops of no length and no count. **Fixed:** there is no gap either if the edge lists each frame that the heir passes over since the drops may have begun. With that change the seed passes on 504472a5, and `a_capture_that_is_too_young_for_any_sum_…` pins it. |
+
+## Sweeps before 0.7.0
+The aim was 10,000 seeds, and a load of 100 to 400 allowed 7,500. They are spread over the three kinds of seed.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 9f7cb68f | 1,500 each from 731,100,000, 1,731,100,000 and 2,731,100,000 | 1 |
+| f39ca6e03, with the proof by the edge | 3,000, from 842,200,000, 1,842,200,000, 2,842,200,000 and 2,942,200,000 | 1 |
+
+| Seed | Cause | Cure |
+|---|---|---|
+| 2731100323 | An incident lacks one attempt. Both files end amid refused frames, so by my reading no end is noted, the last seal moves no horizon, and no round flushes. | f39ca6e03 notes such ends. That redrew the seed, so it was not replayed. |
+| 842200152 | `AppliedOnce`. An ingress restarts amid slow links, and dates its frames 109 ms late. The wire has only repeats then, so the heir goes by the lag of 0 that the mark has for its port, which is that of its predecessor. It listed a gap, and doubled frames. | A lag that no frame bears out is given up if any frame is in doubt. The heir then starts where it is surely later, which can cost 2.25 s of frames in a listed gap. The seed passes on that build, and `a_lag_that_is_only_told_…` pins it. |
+
+**What failed.** To give that lag up only where the sums differ did not mend the seed: at the next mark they told nothing, and 11 frames were in doubt.
+**What is left.** If the wire's loops all repeat after about the clock's error, the wrong lag fits without any doubt. In a unit test that doubled 55 frames at 2 of 32 errors. The mark should name the capture that a lag was measured for, which changes its format.
+
+The property tests passed under fresh seeds: those of `capture` and `net` under 200, `console` under 500, `batch` under 192 and `forward` under 52.

@@ -96,3 +96,14 @@ So no test on real processes failed in either run. The aim of 11.5 minutes was n
 | `taps/crashes-lose-* overflow`: "nothing was dropped", once | The ring of 1 MiB holds 13,000 of these frames, and the longest absence brings about 22,000. But each core has a block of its own beside the ring, for 1,600 more. A sender that a busy machine moves over six to ten of its 32 cores finds room for all. That is inferred, and was not reproduced on four cores: there a sender that roams had 5,978 to 13,487 drops in 48 runs, and one that stays 8,546 to 10,876 in 20. | The sender stays on one core. The product was right. |
 | `delay/late-mirror-*`, 1 of 29 on faf34aa5 | The writer kept its turn for 6 s, which fits the bar of 4.5 s that c68ea4a5 took out. Since then it has held in 11 runs, and in 40 more that ran four at a time on four cores beside three searches for cost. | Nothing |
 | `overload/quiet-tap-sheds-*` ran out of time | **Not traced.** No output was kept. Each of its waits has a limit but two: for the flood's sender, and for tcpdump to end. It held in 9 of 9 runs at a load of 60 to 100, in about 30 s each. | A script that is ended now prints the stack of each of its threads. |
+
+## The taps' scripts under load
+All 95 fixed cases of `taps/`, `late-mirror-*` and `quiet-tap-sheds-*` ran four times on four cores, at a load of 100 to 270: 378 of 380 runs held. The tap drill and the four outside cases ran with four fresh seeds.
+
+| Case | What was found | What changed |
+|---|---|---|
+| `taps/crashes-lose-* socket`, once in CI | [A real race](a-ring-that-outlives-its-process.md#a-false-drop-after-a-crash) | Fixed, and forced by `socket counting` |
+| `taps/writer-outruns-*` could not judge, twice | Its 24 changes of links took over 6 s at a load of 170. Other tests' hold on the kernel's lock could do the same. | It runs in `still_links`. |
+| The drill's `starved` lost 557 frames on the tap that is not paused | Both taps had a ring of 1 MiB. The seed puts one of them on a packet socket, where that lasts 0.16 s, so one short stall failed it. | Only the paused tap's ring is small, and lasts about 2.5 s either way. It then passed under 20 seeds, at most two at a time. Four at a time beside the scripts and a sweep, on the same four cores, 19 of 20 failed by delays, and two of those also lacked alerts. |
+| All four drills, and 4 of the 16 outside runs | Alerts were late, in many cases at the same seconds, and one sender fell behind. No other frame or alert was lost. | Nothing. They judge delays, and had no spare cores. |
+| `quiet-tap-sheds-*`, by reading | Its relief would fail on a thread that has just ended. | It passes over that thread. |
