@@ -47,4 +47,14 @@ The first run showed the fault. Reports paid for images, and after the flood the
 | With both | 12.4M | 320 MiB, and 647 at the peak; 314 MiB | About 6 s | **6 s** |
 
 **These runs do not measure the gain.** The grant follows the machine's load, so each let in another share of the flood, and the second was short of CPU. They show that the log fell from 548 to 314 MiB within a minute, where the first run's only grew.
-Neither change was timed alone. A unit test holds the bound on the replay and on the bytes that it costs.
+The new runner was level after 8.1 s in the second run, and 3.8 s in the third. A unit test holds the bound on the replay and on the bytes that it costs.
+
+With no flood the runs are alike, and the node was frozen at second 100, with 107 MiB in the store. The machine's load was about 80.
+
+| Build | The partition's log | The new runner has loaded; is level | Slowest save |
+|---|---|---|---|
+| Both turned off | 184 MiB | 0.7 s; 2.0 s | 3.9 s |
+| Reading ahead alone | 180 MiB | 0.5 s; 1.9 s | 3.2 s |
+| Both | 158 MiB | 0.6 s; 2.0 s | 3.8 s |
+
+**So neither gains anything here for a small store.** That single reads were slow on the day's busy disks is a guess, which only such machines can test.
