@@ -7,7 +7,7 @@ use std::time::Duration;
 use seine_history::Packer;
 use seine_model::{SECOND, Time};
 
-use crate::file::{Order, Reader, Rows};
+use crate::file::{Reader, Rows};
 use crate::log::{Change, Entry, LOG};
 use crate::names::{FLOWS, Name, PENDING, Pending, RETIRED};
 use crate::{Archive, Error};
@@ -146,9 +146,8 @@ impl Archive {
             read?;
         }
         let packed = packer.finish();
-        let mut records = Order::with_capacity(packed.len());
-        packed.marked().for_each(|it| records.add(it));
-        let (pending, file) = self.write_pending(newest.number, &newest.state, records)?;
+        let records = Vec::from_iter(packed.iter());
+        let (pending, file) = self.write_pending(newest.number, &newest.state, &records)?;
         let file = Name {
             day: first.day.clone(),
             first: first.first,

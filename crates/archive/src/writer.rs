@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use seine_history::{Coverage, Delivery, Origin, Storage, StorageError};
+use seine_history::{Coverage, Delivery, Origin, Record, Storage, StorageError};
 use seine_model::{SECOND, Time};
 
-use crate::file::Order;
 use crate::log::{Change, Entry, Log, State};
 use crate::names::{Name, Pending, day_of};
 use crate::objects::Objects;
@@ -99,17 +98,19 @@ impl Archive {
             if let Some(stale) = draft.take_if(is_stale) {
                 self.log.objects.delete(&stale.pending.key())?;
             }
-            let undrafted = deliveries.iter().filter(|_| draft.is_none());
-            let mut records = Order::with_capacity(undrafted.map(|it| it.records.len()).sum());
+            let mut records = Vec::new();
+            if draft.is_none() {
+                records.reserve(deliveries.iter().map(|it| it.records.len()).sum());
+            }
             for delivery in deliveries {
                 let new = coverage.admit(delivery);
                 if draft.is_none() {
-                    new.for_each(|it| records.add(it));
+                    records.extend(new);
                 }
             }
             state.set_coverage(origin, coverage);
-            if records.span.is_some() {
-                let (pending, file) = self.write_pending(number, &state, records)?;
+            if !records.is_empty() {
+                let (pending, file) = self.write_pending(number, &state, &records)?;
                 *draft = Some(Draft { pending, file, judged_by: reached });
             }
             let change = draft.as_ref().map(|Draft { pending, file, .. }| {
@@ -128,14 +129,16 @@ impl Archive {
         &self,
         base: u64,
         state: &State,
-        records: Order,
+        records: &[Record],
     ) -> Result<(Pending, Name), Error> {
         let (objects, stored) = (&self.log.objects, (self.clock)() / SECOND);
         let pending = Pending { base, stored, id: RandomState::new().hash_one(base) };
         let key = pending.key();
-        let (count, [earliest, latest]) = (records.len(), records.span.unwrap_or_default());
         let bytes = file::write(records, &state.clusters);
         let bytes = Bytes::from(bytes.map_err(|why| Error::storage(objects.shown(&key), &why))?);
+        let (earliest, latest) = records.iter().fold((Time::MAX, 0), |(earliest, latest), it| {
+            (earliest.min(it.start), latest.max(it.due).max(it.end))
+        });
         let file = Name {
             day: day_of(latest),
             first: 0,
@@ -143,7 +146,7 @@ impl Archive {
             earliest: earliest / SECOND,
             latest: latest / SECOND,
             stored,
-            records: count as u64,
+            records: records.len() as u64,
             bytes: bytes.len() as u64,
         };
         objects.create(&key, bytes)?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bookmark, Packed, Record};
+use crate::{Packed, Record};
 
 /// Like gaps that are closer than this are listed as one.
 const JOINED_WITHIN: Time = SECOND;
@@ -99,10 +99,7 @@ pub struct Coverage {
 
 impl Coverage {
     /// Takes in the part of a delivery that is new, and gives its records.
-    pub fn admit<'a>(
-        &mut self,
-        new: &'a Delivery,
-    ) -> impl Iterator<Item = (Record<'a>, Bookmark<'a>)> + use<'a> {
+    pub fn admit<'a>(&mut self, new: &'a Delivery) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let Range { start, end } = new.span;
         self.shards.entry(new.shard).or_insert(start..start);
         let known @ Milestone { time: from, .. } = self.milestone(new.shard);
@@ -110,8 +107,8 @@ impl Coverage {
         self.add_gap(Gap::of(from..start, Cause::NotRecorded));
         new.gaps_after(known).for_each(|gap| self.add_gap(gap));
         new.heard.iter().for_each(|span| self.hear(span.clone()));
-        let records = (from < end).then(|| new.records.marked());
-        records.into_iter().flatten().filter(move |(record, _)| record.due >= from)
+        let records = (from < end).then(|| new.records.iter());
+        records.into_iter().flatten().filter(move |record| record.due >= from)
     }
 
     /// That shard's records that were due before this are all in.
@@ -268,7 +265,7 @@ mod tests {
     fn each_record_is_admitted_once_and_a_hole_is_a_gap() {
         let mut coverage = Coverage::default();
         let admitted = [1..3, 1..3, 2..5, 0..2, 7..8].map(|seconds| {
-            coverage.admit(&delivery(0, seconds)).map(|it| it.0.due / SECOND).collect::<Vec<_>>()
+            coverage.admit(&delivery(0, seconds)).map(|it| it.due / SECOND).collect::<Vec<_>>()
         });
         assert_eq!(admitted, [vec![1, 2], vec![], vec![3, 4], vec![], vec![7]]);
         assert_eq!(coverage.gaps, [Gap::of(5 * SECOND..7 * SECOND, Cause::NotRecorded)]);

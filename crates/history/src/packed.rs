@@ -8,7 +8,7 @@
 //! follows its length as a varint. A record with no tap has that of the one before.
 
 use bytes::Bytes;
-use seine_model::{Addr, Endpoints, prefetch, put_varint, take_varint};
+use seine_model::{Addr, Endpoints, put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 
 use crate::{Count, Ending, NameKind, Outcome, Record};
@@ -31,25 +31,6 @@ pub struct Packer {
     count: u32,
     bytes: Vec<u8>,
     tap: String,
-}
-
-/// Where a record is among packed ones. It takes a fifth of the record's room.
-#[derive(Clone, Copy)]
-pub struct Bookmark<'a> {
-    unread: &'a [u8],
-    tap: &'a str,
-}
-
-impl<'a> Bookmark<'a> {
-    #[inline]
-    pub fn prefetch(&self) {
-        [0, 64].into_iter().for_each(|at| prefetch(self.unread.as_ptr().wrapping_add(at)));
-    }
-
-    #[inline]
-    pub fn record(mut self) -> Record<'a> {
-        take_record(&mut self.unread, &mut self.tap).expect("it was read when it was marked")
-    }
 }
 
 impl Packer {
@@ -136,15 +117,8 @@ impl Packed {
 
     /// In no order. It ends early at bytes that no packer wrote.
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
-        self.marked().map(|(record, _)| record)
-    }
-
-    pub fn marked(&self) -> impl Iterator<Item = (Record<'_>, Bookmark<'_>)> {
-        let mut next = Bookmark { unread: &self.bytes, tap: "" };
-        std::iter::from_fn(move || {
-            let bookmark = next;
-            Some((take_record(&mut next.unread, &mut next.tap)?, bookmark))
-        })
+        let (mut unread, mut tap) = (&self.bytes[..], "");
+        std::iter::from_fn(move || take_record(&mut unread, &mut tap))
     }
 }
 
@@ -226,7 +200,7 @@ fn records_come_back_as_they_were_packed() {
     let (records, mut packer) = ([plain, rich, Record { tap: "", ..plain }], Packer::default());
     records.iter().for_each(|record| packer.push(record));
     assert_eq!(packer.clone().finish().iter().collect::<Vec<_>>(), records);
-    assert!(packer.cut().marked().map(|(_, bookmark)| bookmark.record()).eq(records));
+    assert!(packer.cut().iter().eq(records));
     for _ in 0..2 {
         packer.push(&plain);
         assert!(packer.cut().iter().eq([plain]));

@@ -36,7 +36,7 @@ impl Archive {
     fn commit(&mut self, origin: Origin, deliveries: &[Delivery]) -> Coverage {
         let coverage = self.coverage.entry(origin).or_default();
         for delivery in deliveries {
-            self.records.extend(coverage.admit(delivery).map(|(record, _)| show(&record)));
+            self.records.extend(coverage.admit(delivery).map(|record| show(&record)));
         }
         coverage.clone()
     }

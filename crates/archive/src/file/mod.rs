@@ -14,13 +14,11 @@
 mod chunk;
 mod columns;
 mod group;
-mod order;
 mod read;
 mod write;
 
 pub(crate) use columns::End;
 pub(crate) use group::{Group, Rows};
-pub(crate) use order::Order;
 pub(crate) use read::Reader;
 pub(crate) use write::write;
 

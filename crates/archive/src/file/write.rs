@@ -11,10 +11,10 @@ use parquet::file::properties::{BloomFilterPosition, EnabledStatistics, WriterPr
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
-use seine_history::Bookmark;
+use seine_history::Record;
 
 use super::columns::{COLUMNS, Column, DURATION, End, Packing, START, Values};
-use super::{FORMAT, FORMAT_KEY, Order, footer_bytes, seal};
+use super::{FORMAT, FORMAT_KEY, footer_bytes, seal};
 use crate::log::Cluster;
 
 /// A search reads whole column chunks, and unpacks whole pages.
@@ -28,14 +28,13 @@ const FALSE_HITS: f64 = 0.02;
 /// A row group's column chunks.
 type Encoded = Vec<(Bytes, ColumnCloseResult)>;
 
-pub(crate) fn write(order: Order, note: &[Cluster]) -> Result<Vec<u8>> {
-    let (records, orders) = &order.by_client();
+pub(crate) fn write(records: &[Record], note: &[Cluster]) -> Result<Vec<u8>> {
     let fields = String::from_iter(COLUMNS.iter().map(|column| column.declaration()));
     let schema = Arc::new(parse_message_type(&format!("message flow {{ {fields} }}"))?);
     let (file, properties) = (Vec::with_capacity(records.len() * 32), Arc::new(properties()?));
     let mut writer = SerializedFileWriter::new(file, schema, properties.clone())?;
-    let schema = writer.schema_descr().clone();
-    let groups = [false, true].into_iter().zip(orders).flat_map(|(is_wide, order)| {
+    let (schema, orders) = (writer.schema_descr().clone(), by_client(records));
+    let groups = [false, true].into_iter().zip(&orders).flat_map(|(is_wide, order)| {
         let rows = order.len().div_ceil(order.len().div_ceil(GROUP_ROWS).max(1));
         order.chunks(rows.max(1)).map(move |rows| (is_wide, rows))
     });
@@ -122,6 +121,21 @@ fn properties() -> Result<WriterProperties> {
     Ok(builder.build())
 }
 
+/// The places of the IPv4 records and of the wide ones, each by client and time.
+fn by_client(records: &[Record]) -> [Vec<u32>; 2] {
+    let (mut narrow, mut wide) = (Vec::with_capacity(records.len()), Vec::new());
+    for (record, at) in records.iter().zip(0..) {
+        let (client, rest) = (record.ends.client, u128::from(record.start) << 32 | at);
+        match client.is_v4() && record.ends.server.is_v4() {
+            true => narrow.push(client.0 << 96 | rest),
+            false => wide.push((client, rest)),
+        }
+    }
+    narrow.sort_unstable();
+    wide.sort_unstable();
+    [narrow.iter().map(|key| *key as u32).collect(), wide.iter().map(|key| key.1 as u32).collect()]
+}
+
 /// One column's values in a row group.
 #[derive(Default)]
 struct Cells {
@@ -130,13 +144,12 @@ struct Cells {
     text: Vec<u8>,
 }
 
-fn gather(records: &[Bookmark], rows: &[u32], is_wide: bool, cells: &mut [Cells]) {
-    let (mut marks, mut block) = (Vec::with_capacity(BLOCK_ROWS), Vec::with_capacity(BLOCK_ROWS));
+fn gather(records: &[Record], rows: &[u32], is_wide: bool, cells: &mut [Cells]) {
+    let mut block = Vec::with_capacity(BLOCK_ROWS);
     for rows in rows.chunks(BLOCK_ROWS) {
         block.clear();
-        marks.extend(rows.iter().map(|&at| records[at as usize]));
-        marks.iter().for_each(Bookmark::prefetch);
-        block.extend(marks.drain(..).map(Bookmark::record));
+        block.extend(rows.iter().map(|&at| records[at as usize]));
+        block.iter().for_each(|record| seine_model::prefetch(record.name.as_ptr()));
         for (column, Cells { numbers, text }) in COLUMNS.iter().zip(&mut *cells) {
             match column.values {
                 _ if column.is_null(is_wide) => {}
