@@ -57,3 +57,7 @@ Two clusters of `seine up --workers 2`, one with that network, read the same fil
 
 In the first, the store had 6,708 more updates, which is 6%. Workers held 0.87 MB more, and the store 0.48 MB. That is about 130 and 70 bytes for each new pair, and `beacon` keeps them for 11 minutes and an hour.
 Over an hour (`gen:seed=5,rate=5k,seconds=3700,today,scanners=300,attacks=none,cut`), `seine detect` peaked at 83 MiB without the network and 90 with it, and none of the five fired. A carrier's rate was not tried.
+
+## The delay
+Three workers read four live taps of `gen:seed=9,rate=1k,seconds=72,attacks=none,infected,cut`, once, in a debug build. They named the 22 planted hosts and no other, and the slowest of 30 alerts was saved 0.30 s after its stamp.
+An alert that rests on a contact is stamped 1 s after its packet.
