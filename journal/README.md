@@ -193,6 +193,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Incidents, and tallies that no batch can change](incidents.md)
 - [A victim's incident](victims.md)
 - [Lists as data](lists.md)
+- [Names in QUIC and HTTP, and addresses in DNS](names-in-quic-http-and-dns.md)
 - [Provisional alerts while a tap is away](scout.md)
 - [Sending alerts to receivers that do not acknowledge](receivers.md)
 - [Drain before an upgrade](drain-before-an-upgrade.md)
