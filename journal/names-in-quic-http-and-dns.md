@@ -79,3 +79,7 @@ They are now the list's own, with 16 to 32 bits for each entry, and are built at
 | That feed | 1,235, 1,067, 1,144 | 1,059, 802, 892 |
 
 A cluster still takes about half as much CPU again with the feed, in the old build as in the new. These runs are short, and include whatever the list's load leaves to do, so how much of that is for each packet is open.
+
+## Fuzzing
+The targets `quic` and `protocols` ran for about 100 s each, with overflow checks and no AddressSanitizer: over 50,000 and 26,000 inputs, and no fault. That is short, and `quic`'s inputs had only grown to 173 bytes.
+`testing/cost/run` holds its limits with an origin for QUIC, though its mutants cannot pass the tag.
