@@ -182,6 +182,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Flow records that cost nothing until they are wanted](flow-records.md)
 - [Records wait in their shard's checkpoint](records-to-the-archive.md)
 - [An archive of flows that needs no lock](the-archive.md)
+- [The history's figures, and two aims that it misses](the-historys-figures.md)
 - [Where a forwarder goes on after a crash](forwarding-alerts.md)
 - [A console and metrics that cost nothing while nobody looks](console.md)
 - [A status that tells the truth](named-problems.md)

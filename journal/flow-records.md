@@ -27,7 +27,7 @@ a second TTL. Two equal packets in one place count twice, since a sender that re
 Three others differ by one frame each, which Seine leaves out for its timestamp before it counts anything. In the last, tshark counts the fragments of a GTP tunnel, and Seine the packets inside.
 
 ## The cost
-The aim was at most a quarter more CPU for the whole cluster. [The manual](../docs/history.md#cost) has the method. All runs used one trace for each mix, on a machine with a load of 40 to 250.
+The aim was at most a quarter more CPU for the whole cluster. [The manual](../docs/history.md#cost-and-speed) has the method, and [later runs](the-historys-figures.md) follow these. All runs used one trace for each mix, on a machine with a load of 40 to 250.
 
 | Build | Carrier mix: on against off | Default mix |
 |---|---|---|

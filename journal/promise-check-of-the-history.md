@@ -59,7 +59,7 @@ The traffic has a hot scanner and a hammered login server, and in most scenes a 
 ## What was found
 - **The status counts too many records as given up.** It said 61,336, 55,793 and 110,208 where 29,561, 40,008 and 59,844 were missing. The first of these had no fault but the archivers' crash.
   A search says "up to" that number, and is right. The count was exact in a trial on a4a1505b whose archivers died in its 7th second. The cause was not traced. A guess is that records
-  which were stored, but not yet confirmed to their worker node, are counted too. It is a [known issue](../docs/known-issues.md).
+  which were stored, but not yet confirmed to their worker node, are counted too. It has since been [fixed](records-to-the-archive.md#counting-what-was-given-up).
 - The rig marked the run of moves as broken, since `seine scale 6` exited with 1 five times. A worker node was away in those faults, and the command rightly said that only four workers could run.
 - Beside an unpaced file, two rescales took 20 s together.
 - The rig was wrong twice in trials on a4a1505b. Its first pauses brought no threads, since a turn reads 32,768 frames and must take half their time. And a tap that ran on for 7 s after its last frame

@@ -69,7 +69,7 @@ the span, so a peer in a whole week of a million flows a second needs them, or s
 
 Both took the same CPU time within a third. Searches ran at niceness 19, so in the first they starved. They now run at 10, which was not timed. On two cores, three runs of 10M records wrote 1.88, 1.95 and 2.01M a second.
 
-**1,000M records on eight cores were not run.** Five times the second row would be 0.25 s for a host (target 1 s), 0.2 s for a rare peer and 1.7 s for a common one (2 s), and 12 s for the feed (30 s).
+**1,000M records on eight cores were [run later](the-historys-figures.md#searches).** Five times the second row would be 0.25 s for a host (target 1 s), 0.2 s for a rare peer and 1.7 s for a common one (2 s), and 12 s for the feed (30 s).
 With cold files the common peer would take 4 s, and miss.
 
 ## Found by repeating the tests
