@@ -42,7 +42,7 @@ Writing that table by hand gave central's snapshots of formats 1 to 3 the wrong 
 No build was timed on a quiet machine.
 
 ## One table of timers for each actor (090eabe5)
-The crates had 435 constants of type `Duration` or `Time`, tests included, and the aim was under 250. **It was missed: 391 were left.** Every one outside the store, taps, spools, admission, the pool, protocols, incidents and the history was read with its uses.
+The crates had 435 constants of type `Duration` or `Time`, tests included, and the aim was under 250. **It was missed: 391 were left,** and the release has 400 with its later features. Every one outside the store, taps, spools, admission, the pool, protocols, incidents and the history was read with its uses.
 
 | Kind | What became of it |
 |---|---|
