@@ -126,6 +126,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Refusing at the head of a backlog](refusing-at-the-head.md)
 - [A grant of work for floods](a-grant-for-floods.md)
 - [A grant that neither a fault nor its own growth upsets](a-grant-that-holds.md)
+- [A node is judged by its progress, and a flood gets a steady sample](slow-nodes-and-steady-samples.md)
 - [Typed rows for the keys of a flood](typed-rows.md)
 - [Checkpoints that are even, and in layers](even-checkpoints.md)
 - [Loading checkpoints on all threads](loading-on-all-threads.md)

@@ -1,3 +1,5 @@
+How much of a rationed flood is taken was [replaced](slow-nodes-and-steady-samples.md#a-rationed-flood).
+
 # A grant that neither a fault nor its own growth upsets
 **Problem.** [The first grant](a-grant-for-floods.md) made three things worse than 0.6.0. It refused bursts that a cluster could make up. A worker's fault made it refuse a steady scanner for 24 s.
 And it grew until a worker was saturated, after which shards moved for a minute. A day at full size then showed that one slow tap made 63 others refuse 3,690M frames, and that blind spots took 60% of the workers' time.

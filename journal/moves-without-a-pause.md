@@ -35,5 +35,5 @@ The model holds four worker nodes to the share of a core at which they are 58% b
 | a4a1505b | 26.6 s |
 | 51253a0b, on a quiet machine | 154 s, and still behind at the end |
 
-All fail, and the new builds far worse. The slow node lost its shards and got some back three times, sound nodes were dropped in between, and the status named `shard_slow`. The cause is not traced.
+All fail, and the new builds far worse. The slow node lost its shards and got some back three times, sound nodes were dropped in between, and the status named `shard_slow`. The cause was [traced later](slow-nodes-and-steady-samples.md#the-cause).
 Three changes could be to blame: the overlap's double work, the gentler cut of a straggler's weight, and the watchdog's heartbeats in long loads. The fixed limit of a tenth of a core is wrong in any case, since cheaper code brings sound nodes under it.
