@@ -90,12 +90,13 @@ In both a takeover lists a gap that it cannot rule out, no frame is lost there, 
 | 7200000602 | The writer's spool is full, and its ring drops frames at the mark. The standby has them, but began 0.16 s before the mark, so it had no sum from before the drops, and listed drops of no length and no count. **Fixed:** there is no gap either if the edge lists each frame that the heir passes over since the drops may have begun. With that change the seed passes on 504472a5, and `a_capture_that_is_too_young_for_any_sum_…` pins it. |
 
 ## Sweeps before 0.7.0
-The aim was 10,000 seeds, and a load of 100 to 400 allowed 7,500. They are spread over the three kinds of seed.
+The aim was 10,000 seeds, and a load of 100 to 400 allowed 9,400. They are spread over the three kinds of seed.
 
 | Build | Seeds | Failed |
 |---|---|---|
 | 9f7cb68f | 1,500 each from 731,100,000, 1,731,100,000 and 2,731,100,000 | 1 |
 | f39ca6e03, with the proof by the edge | 3,000, from 842,200,000, 1,842,200,000, 2,842,200,000 and 2,942,200,000 | 1 |
+| The same, with the cure of that one | 1,900, from 953,300,000, 1,953,300,000 and 2,953,300,000 | 0 |
 
 | Seed | Cause | Cure |
 |---|---|---|
