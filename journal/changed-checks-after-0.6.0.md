@@ -262,3 +262,65 @@ The trial had 4,000 scanners that send 260 probes each in 26 s. Each case ran on
 
 A flush goes only with a round. A source that waits for more is not sealed, and one that breaks off does not move the horizon, so no round follows.
 7f6f52be is meant to mend the file's case, and adds `tallies-are-short-between-files.py`. The trial was not run on it. No check changed from a95ea9fc to 1f5f0954.
+
+
+## A fourth reading, from 9f7cb68f to 940bbfd3
+A model that wrote none of the changes judged them by their diffs. Nothing was compiled. No line left `fixed.txt`, and no budget or sample of a release changed.
+
+### Laxer
+| Check | Commit | What changed | Verdict |
+|---|---|---|---|
+| `known_issue_an_overload_costs_alerts`, `…_changes_subjects_that_hold_a_number` | 7e921c23 | After both failed on a redraw, the first leaves out the random rules `r0` and `r1`, and the second `r0`. | **Laxer.** Their failure was a subject that the wires do not give, which is what they were to rule out. Its cause was deduced and not shown. Any false subject of those rules now passes, and not only one with swapped roles. The check with the receipt cannot see that, since its reference lacks the same frames. The page of limits states the swap, but no test pins it, and it [reaches a built-in rule](#trials). A test as strict would excuse only the ends of flows whose first frame was refused. |
+| `a_second_tap_changes_no_event`, `nor_does_one_behind_a_firewall` | c2e2226c | They leave out the new `try_repeated` and `service_datagram`. | As strict on every earlier event. **Laxer on what they stood for,** that only `packet` counts copies: two built-in rules now do, and [fire at half their threshold](#trials). No test pins that. |
+
+### Laxer, and sound
+| Check | Commit | What changed | Why it is sound |
+|---|---|---|---|
+| The tap drill's `starved` | 029b63cb | After it failed, the healthy tap got its usual ring for 1 MiB, and the paused one 16 MiB on a socket. | The judges are the same: the paused tap must lose and count frames, and the other none. Nothing now shows that 1 MiB keeps up, which the manual does not promise. It is a change of workload after a failure. |
+| `a_node_that_keeps_its_pace_…` | eb9d43d4 | A pace of 0.4 for 0.5, shares to two digits, and a node that is 60 s behind | It expects the same product of pace and share, and has two more cases. |
+| `a_peer_of_the_first_release_…`, now `a_peer_with_another_protocol_…` | 07ec2d78 | The status need not name a peer of 0.1.0. | That code is gone on purpose. The refusal is still required, in one more case. |
+| `it_finds_just_what_its_list_finds`, now `a_list_finds_each_edge_…` | a391b23a | It lost its names and its two addresses of IPv6. | The bitmaps are now inside the list, whose own tests search for those. On IPv4 it is stricter, with an oracle of its own. |
+| `writer-outruns-its-link-down.py` | b95888ed | After it twice could not judge, it runs while no other test changes links. | Its workload and limits are the same. |
+| `a_peer_s_users_cost_…`, which is new | 674e3302 | Only `beacon` runs, and each user also makes a contact. | That rule's count now begins there. |
+
+### As strict, or stricter
+| Check | Commit | Verdict |
+|---|---|---|
+| `a_flood_makes_no_backlog_…` | 25529202 | Stricter. The least grant is half again, with the shorter wait, which ends a laxer row above. |
+| The simulator's `Archived` | 68fa1d73, c4620dea | Stricter: the count of records given up is exact unless a gap is `unmeasured`, and each file has an end. |
+| `tables_begin_…`, now `owners_begin_…` | 14283b58 | Stricter: exact on the new thresholds, and on the way down. |
+| `tallies-are-short-…`, `crashes-lose-captured-frames`, `provisional.test.mjs`, the update's round trip, the page of flags, `.ci/lint`, the fuzzer's seeds | | Stricter: the old cases, and more. |
+| The other nine tests of `stragglers.rs`, `quarantine.rs` and `laggards.rs` | eb9d43d4 | As strict: the same cases and numbers. Those of standing still have no paced source. With one, a new test pins the longer wait in a backlog. |
+| The simulator's watchdog | eb9d43d4 | As strict, or harsher: it looks all the time, and sees 0.03 cores. |
+| `quiet-tap-sheds-on-time.py`, `ours.test.mjs` | be9f4def, f39ca6e0 | As strict. One passes over a thread that has ended, and the other picks another host for a condition of its set-up. |
+| The protocols' `needs`, `every_built_in_rule_is_planted_…` | aa4772f0, 450d2a7a | As strict. They leave out only new events and rules, which have their own tests. |
+| The archive's sample | aa4772f0 | As strict. It was made again with one more column, and no release wrote the old one. |
+| The drill's faults and checker, the simulator's seeds | f1e47645, aa4772f0 | As strict. A drill with no history draws what it drew. Three in 100 seeds from 2,000,000,000 on are other runs. |
+| `round_trip`, the flows' harness, `listed.rs`, `verify`, `replay.c`, and the tests that take units from the model | | As strict. They follow new signatures, or have more input. |
+
+Two failures were left as they are. A test of `seine drill --history` with real processes failed once in 20 runs under load, and was not added, so CI runs no such drill.
+`checkpoints_of_many_pieces_…` fails on one of 17 draws of the simulator, and is not traced.
+
+### Promises that are weaker
+| Promise | Now |
+|---|---|
+| A packet that two taps see counts once. | Not in `flood_source` and `amplifier` |
+| An overload changes a subject only by a number, or by the lack of a packet. | Also by a flow's roles |
+| A slow tap costs no other tap a frame. | Unless the workers have no time to spare |
+| A flood that is refused in part may keep the workers 60% busy, and returns once it fits. | It gets a fixed sample, and returns once it would fit twice. Its least share has doubled. |
+| A node that stands still loses its shards after 4 s. | After up to 10 s amid a backlog |
+| The history costs a fifth to a quarter more CPU, and 24 bytes a record on a carrier's mix. | Up to 31%, and 29.3 bytes |
+| Each release adds samples of its data. | The next change of format does, so format 8 has none. |
+
+### Trials
+Each ran once, in `seine detect --network ours=100.64.0.0/10` of 12c56015, on made captures of UDP between high ports. The blind spot was written into a receipt, and no cluster was overloaded.
+
+| Capture | `flood_source` |
+|---|---|
+| One request, and then our host's stream of 2,000 packets a second for 60 s | Nothing |
+| The same without its first 0.1 s | **Names our host** after 6 s, and in each window from then on |
+| The same, with a blind spot of all groups over that time | **Names it** after 11 s. Events are withheld only for `linger`, and the stream lasts longer. |
+| 600 unanswered packets a second, each with its own IP ID, on one tap | Nothing |
+| The same on two taps, 1 ms apart | **Names the sender** |
+
+Both are now [known issues](../docs/known-issues.md).

@@ -1,12 +1,12 @@
 # Rules for the operator's own hosts
-A carrier's analyst found that the built-in rules named two of five infected subscribers, and those as plain scanners. [Five rules](../docs/built-in-rules.md#your-own-hosts) now name them.
+In a trial, a model used Seine as a carrier's analyst would. It found that the built-in rules named two of five infected subscribers, and those as plain scanners. [Five rules](../docs/built-in-rules.md#your-own-hosts) now name them.
 With the readers of names, they may cost a fifth more CPU and 4 more bytes of journal a packet, and nothing where no network is named.
 
 ## Where packets and bytes come from
 | Option | Price | Verdict |
 |---|---|---|
 | `flow_ended` | [Records](flow-records.md) take 4.2 to 4.7 bytes a packet and about a fifth more CPU. A lasting flow's record comes after 5 minutes. | Over both budgets by itself, and late |
-| `packet` | The analyst measured 37% more CPU. | Over the budget |
+| `packet` | That trial measured 37% more CPU. | Over the budget |
 | Every 64th packet, by a hash of its stamp | Counts become estimates, and ingress needs a new path. | Not built |
 | **Three narrow events** | See below. | Chosen |
 
@@ -18,8 +18,8 @@ With the readers of names, they may cost a fifth more CPU and 4 more bytes of jo
 ## What separates each kind
 | Rule | The sign | Rejected |
 |---|---|---|
-| `spam_bot` | A mail server accepts mail, or uses STARTTLS. | Refusals by the recipients: the analyst's bot sends no data, and a fresh bot is not refused. |
-| `amplifier` | The same request again and again | The gain alone, which names any server of signed zones. The protocol's own marks, which the analyst's NTP answers lack. |
+| `spam_bot` | A mail server accepts mail, or uses STARTTLS. | Refusals by the recipients: the trial's bot sends no data, and a fresh bot is not refused. |
+| `amplifier` | The same request again and again | The gain alone, which names any server of signed zones. The protocol's own marks, which the trial's NTP answers lack. |
 | `flood_source` | The receiver never consents. | The rate alone, which names backups |
 | `mirai_scan` | The sequence number, or several ports in many subnets | One port: `address_scan` has that already. |
 | `beacon` | A beat, to a peer that few have called, from a host with few such peers | Counting only a peer's regular callers, which names the one poller of a popular site. Counting by /24, which hides a peer behind its neighbours. |
@@ -33,10 +33,10 @@ Only `beacon.rare_peers` is central, since one event needs both the peer's users
 - `beacon` began its count at `attempt_answered`, which a stranger's SYN-ACK raises. Backscatter would have held state for 11 minutes. It now begins at `contact_made`.
 
 ## False alarms
-Each capture ran five times: with the private ranges as ours, and with four halves of IPv4 and parts of IPv6. No rule fired on the 44 captures of `shared/captures`, nDPI's 695, 142 of Zeek's (TLS, QUIC, SMTP and NTP), the 199 of `shared/cases` and
-`shared/verdicts`, or 746,146 packets from `shared/realflows`. These are short, and nearly all have one subscriber. They say little of a carrier's day, on which honest timers will make `beacon` fire.
+Each capture ran five times: with the private ranges as ours, and with four halves of IPv4 and parts of IPv6. No rule fired on the 44 public captures of the tests, nDPI's 695, 142 of Zeek's (TLS, QUIC, SMTP and NTP), 199 captures that were made
+for earlier trials, or 746,146 packets of real flows, spread over a carrier's addresses. These are short, and nearly all have one subscriber. They say little of a carrier's day, on which honest timers will make `beacon` fire.
 
-In the analyst's hour (`shared/cases/shift.py`) the rules name the 12 Mirai bots, the spammer, the beacon and the amplifier, and not the upload.
+In the first trial's hour of traffic the rules name the 12 Mirai bots, the spammer, the beacon and the amplifier, and not the upload.
 
 ## The cost
 Instructions for each frame of `seine detect`, on the traces of `testing/budget`, less a start:
