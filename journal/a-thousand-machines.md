@@ -59,7 +59,7 @@ Nodes that share a machine are not judged, nor are those with a hot or slow shar
 ## The third question
 Written before the machines were borrowed. Slow machines are now swapped, and [robbed ones](robbed-machines.md) sooner. Are 960 nodes on time with that? The same 109 machines answer it, and 1,000 are worth borrowing only if they come near.
 
-One run of db9e4994, for 24 core-hours, with `--seconds 400 --seed 20270123`. No frame of 818M was refused, and all 8,695 attacks were named once. **Alerts were still late, but no longer for worker nodes.**
+One run of db9e4994, for 24 core-hours, with `--seconds 400 --seed 20270123`. No frame of 818M was refused, all 8,695 attacks were named once, and the 8,714 alerts had the reference's keys and times. **Alerts were still late, but no longer for worker nodes.**
 
 | Alerts | Median | Slowest | Allowed |
 |---|---|---|---|
@@ -75,3 +75,5 @@ The scanner's band took a fifth of a core, on a machine whose one core it shared
 
 ## The fourth question
 Written before the machines were borrowed. What is left may come from those shared cores, which no smaller cluster can avoid. Are alerts exact and on time when each of 1,000 machines has one node?
+
+1,000 machines could not be had: the most on offer was 500. So the question is asked of 500, with one node on each, and the brief's own scale stays untried.
