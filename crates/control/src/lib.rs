@@ -276,7 +276,9 @@ impl StateMachine for Control {
                 if let Some(witness) = witness {
                     self.record_activity(&progress, *witness);
                 }
-                self.advance(progress, trim, limit)
+                let before = self.horizon;
+                self.advance(progress, trim, limit);
+                self.may_hold_tallies |= notes_late_ends && self.horizon > before;
             }
             Command::LastRound => self.begin_last_round(),
             Command::Pool(change) => self.pool.apply(change, index)?,

@@ -83,6 +83,9 @@ pub struct Control {
     expected: BTreeMap<SourceId, expected::Expectation>,
     #[serde(default)]
     pub(super) switches: Switches,
+    /// Time has moved since format 7, whose stores reported their tallies in every round.
+    #[serde(default)]
+    pub(super) may_hold_tallies: bool,
 }
 
 /// The last word on a request.
@@ -118,6 +121,7 @@ impl Control {
             clocks: ClockVerdict::default(),
             expected: BTreeMap::new(),
             switches: Switches::default(),
+            may_hold_tallies: false,
         }
     }
 

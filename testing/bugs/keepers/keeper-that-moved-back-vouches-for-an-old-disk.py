@@ -32,6 +32,12 @@ def scanners(t=60):
     return None if said.returncode else sorted({json.loads(a)["src_ip"] for a in said.stdout.splitlines()})
 
 
+def has_k2_caught_up():
+    time.sleep(2)  # The status may be from before the move.
+    groups = r.status().get("groups")
+    return groups and all({"k1", "k2"} <= set(group["caught_up"]) for group in groups)
+
+
 def body():
     r.sh("mount -t tmpfs tmpfs /dev/shm; mkdir shm; mount -t tmpfs tmpfs shm")
     is_full = "full" in sys.argv
@@ -45,7 +51,8 @@ def body():
     start_on("new2", "k2")
     r.start("k3") if CONTROL else start_on("new3", "k3")
     ingest(2)
-    is_full or r.must("keepers", "wait")
+    # A moved keeper must hear k3 before it votes, and `keepers wait` would wait for the full disk.
+    r.until(has_k2_caught_up, 60, "k2 to catch up") if is_full else r.must("keepers", "wait")
     r.sig("KILL", "k3")
     is_full and os.remove("data-k3/junk")
     ingest(3)

@@ -323,12 +323,15 @@ fn checkpoints_of_many_pieces_are_saved_and_loaded() {
     assert!(status.trimmed_ns > 0 && status.checkpoint_bytes > 4 * 5 * 800, "{status:?}");
     lose_a_worker_node(&mut run);
     run.site.world.kill(run.leader_of("vault-0"));
-    let storm_ends = run.site.scenario.traffic_end() + Duration::from_secs(1);
     run.play().unwrap();
-    // A storm may leave no quorum until it ends, and a checkpoint takes up to its period from then.
-    let period_ms = run.site.scenario.charter.shape.tuning.checkpoint_after_ms;
-    run.wait_until(storm_ends + Duration::from_millis(period_ms), |_| None).unwrap();
-    assert!(run.status().trimmed_ns > status.horizon_ns);
+    // A shard that the storm has moved replays first, so its period counts from when all have caught up.
+    let period = Duration::from_millis(run.site.scenario.charter.shape.tuning.checkpoint_after_ms);
+    let caught_up = run.site.world.now;
+    let is_trimmed_to = |time| move |run: &Run| (run.status().trimmed_ns >= time).then_some(());
+    assert!(run.wait_until(caught_up + period, is_trimmed_to(status.horizon_ns + 1)).unwrap());
+    assert!(
+        run.wait_until(caught_up + 3 * period, is_trimmed_to(run.status().horizon_ns)).unwrap()
+    );
     crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
 

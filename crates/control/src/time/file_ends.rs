@@ -54,7 +54,8 @@ impl Control {
     pub(crate) fn lacks_last_round(&self) -> bool {
         let mut at_horizon = self.progress.values().filter(|it| it.promised == self.horizon);
         let mut ends = self.map.file_ends.iter().map(|end| end.at_ns.saturating_add(1));
-        self.is_over()
+        self.may_hold_tallies
+            && self.is_over()
             && self.progress.values().all(|it| it.end() <= self.horizon)
             && ends.all(|end| end < self.horizon)
             && at_horizon.clone().any(|it| it.last.is_some())
