@@ -233,3 +233,4 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The last losses in upgrades](last-losses-in-upgrades.md)
 - [Checking the promises after runners, new tables and the grant](promise-check-of-runners.md)
 - [Checking the promises after the flow history](promise-check-of-the-history.md)
+- [Checking the promises of 0.7.0](promise-check-0.7.0.md)
