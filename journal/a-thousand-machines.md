@@ -77,3 +77,9 @@ The scanner's band took a fifth of a core, on a machine whose one core it shared
 Written before the machines were borrowed. What is left may come from those shared cores, which no smaller cluster can avoid. Are alerts exact and on time when each of 1,000 machines has one node?
 
 1,000 machines could not be had: the most on offer was 500. So the question is asked of 500, with one node on each, and the brief's own scale stays untried.
+
+One run of 12c56015, for 147 core-hours, of which the start took a third. It had `--seconds 400 --seed 20270125`, and 215 workers that became 430. [Performance](../docs/performance.md#many-machines) has its delays.
+**No frame of 823M was refused, all 8,694 attacks were named once, and the 8,712 alerts had the reference's keys and times.** Outside the faults, 28 of 6,297 took over 1 s, and the slowest 1.6 s. So it was still not on time by the judge.
+
+The store's part of a typical delay no longer showed, and its repair trailed the workers by 1.5 s, not 10. That speaks for the shared cores as the cause. But this run also had half the nodes and [a changed store](the-stores-delay.md).
+The repair took 14.9 s. Keepers' machines used 10 cores, of which Seine took 1.7.

@@ -58,3 +58,6 @@ With no flood the runs are alike, and the node was frozen at second 100, with 10
 | Both | 158 MiB | 0.6 s; 2.0 s | 3.8 s |
 
 **So neither gains anything here for a small store.** That single reads were slow on the day's busy disks is a guess, which only such machines can test.
+
+## No last round on earlier formats
+`Command::LastRound` also moved the horizon of a cluster of format 5 by a nanosecond as it opened, which its saved sample showed. Those stores reported their tallies in every round, so control now starts that round only once time has moved under format 8.

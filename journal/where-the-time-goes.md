@@ -116,6 +116,32 @@ Seine took 35 cores, or 560 ns a packet, against 665. The machines were again tw
 | **The opening is unchanged.** | Taps were 3 s behind, with the keepers writing 2.6 GB/s. | Fewer bytes for a new flow |
 | **Swapping slow machines had little to work with.** | Nodes were found to lag five times, and there was one spare. | More spares |
 
+The third table's alerts took a median of 1.0 s, and up to 10.1 s with no fault. The slowest took 7.4 s in the opening, 4.2 s in the flood, 23.0 s as provisional ones, 19.8 s from the taps' return and 18.7 s in the freeze.
+
+## Fourth table (940bbfd3)
+[Three more runs](robbed-machines.md) followed, of which this is the last. **All 12,977 attacks were named once, and only the flood's frames were refused.** Its hosts were about as calm as the first table's, so that one is the fair comparison.
+
+| Phase | Taps | Worker nodes | Saved | First table's saved |
+|---|---|---|---|---|
+| Last quarter, typical | 0.40 / 0.40 / 0.41 | 0.66 / 0.66 / 0.67 | **0.69** | 0.98 |
+| Last quarter, slowest 1% | 0.6 / 0.6 / 0.6 | 0.7 / 0.8 / 0.8 | **1.4** | 3.0 |
+| 40M flows open, slowest 1% | 3.0 / 3.0 / 3.0 | 3.5 / 3.5 / 4.0 | **5.1** | 5.4 |
+| The pool doubles, slowest 1% | 0.7 / 0.7 / 0.7 | 0.7 / 1.3 / replaying | **1.9** | 2.4 |
+| Flood, slowest 1% | 0.9 / 0.9 / 0.9 | 0.9 / 1.4 / 1.4 | **1.8** | 9.1 |
+| Four taps are cut, slowest 1% | 0.5 / 0.6 / 30.5 | 33.8 / 35.1 / 35.3 | **35.9** | 38.9 |
+| A worker machine freezes, slowest 1% | 0.3 / 0.3 / 0.3 | 0.6 / 0.6 / 5.8 | **6.6** | 8.9 |
+| A keeper loses power, slowest 1% | 1.8 / 1.8 / 1.8 | 2.7 / 2.7 / 2.7 | **3.1** | 2.7 |
+
+Seine took 28 cores, or 450 ns a packet, against 665.
+
+| What binds | Evidence | What to try |
+|---|---|---|
+| The opening: all taps wait alike for the journals. | They were 3 s behind, and the rest took 2 s. | Fewer bytes for a new flow |
+| The repair: it ends 26 s after the taps' return. | The last worker node was typically 8 s behind the median one in the cut, and two were shunned in it. | Keep the slowest node from pacing a repair |
+| The last hundredth of steady alerts | The store was 0.5 s behind the last worker node. | Not traced |
+
+The whole 20 minutes, the rehearsal at a twentieth, and the models of 300 Mpps were not run.
+
 ## The first table's alerts
 | Alerts | Median | Slowest | Allowed |
 |---|---|---|---|
