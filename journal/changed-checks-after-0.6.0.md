@@ -299,7 +299,7 @@ A model that wrote none of the changes judged them by their diffs. Nothing was c
 | `round_trip`, the flows' harness, `listed.rs`, `verify`, `replay.c`, and the tests that take units from the model | | As strict. They follow new signatures, or have more input. |
 
 Two failures were left as they are. A test of `seine drill --history` with real processes failed once in 20 runs under load, and was not added, so CI runs no such drill.
-`checkpoints_of_many_pieces_…` fails on one of 17 draws of the simulator, and is not traced.
+`checkpoints_of_many_pieces_…` failed on one of 17 draws of the simulator, and was [traced later](#a-fifth-reading-of-bb614b0d).
 
 ### Promises that are weaker
 | Promise | Now |
@@ -324,3 +324,30 @@ Each ran once, in `seine detect --network ours=100.64.0.0/10` of 12c56015, on ma
 | The same on two taps, 1 ms apart | **Names the sender** |
 
 Both are now [known issues](../docs/known-issues.md).
+
+## A fifth reading, of bb614b0d
+That commit followed three failures of CI. A model that wrote none of it judged it by its diff. Nothing was compiled. Counts and traces are the author's, but for the trial below.
+
+| Check | Why it failed | What changed | Verdict |
+|---|---|---|---|
+| `the_saved_disks_of_format_5_…` | `Command::LastRound` moved an old cluster's horizon by 1 ns. | Only the product, which has `may_hold_tallies`. | **As strict:** the test is the same. |
+| `checkpoints_of_many_pieces_…` | It failed on about 1 draw in 17. In the traced one the storm ended at 22.5 s, the cluster had caught up at 26.1 s, a blackout followed, and it caught up again at 30.9 s. The trim reached the final horizon within 0.5 s of that. | The period of 2 s counts from catching up, and not from the storm's end. The trim must also reach the final horizon, in three periods. It passes 40 of 40 draws. | **Laxer, and sound.** Its timing changed after it failed, so it is not the replacement as strict that a wrong test needs. |
+| `keeper-that-moved-back-vouches-for-an-old-disk.py full` | It hung in 15 of 393 runs. It killed k3 before the moved k2 had heard it in one group, and k2 then [rightly waits](../crates/replica/README.md#the-rejoin-rule). | It waits for k2 to catch up, as the plain case does. Its first half passed 220 of 220 runs. | **As strict** in what passes, but on 0.6.0 it now fails without naming the loss. |
+
+**The flag.** Any step of the horizon under the new program sets it, and snapshots keep it. No case was found for a new cluster or a drained upgrade.
+One is left by the code, and was not run. An upgrade with no drain leaves rounds that the old program had not finished, and the new one holds their tallies back while a source is open.
+If that source is then sealed with no step of the horizon, no last round follows, where one did before. Such an upgrade may already lose verdicts, and the status names it. The tallies come once time moves.
+
+**The checkpoints.** The first deadline is that of 299dc49f, which 5062561f undid as laxer. It is up to 2 s later on every draw, also on the three in four that have no last blackout.
+The new assertion asks for more trim but later, so it does not make up for that. It is sound, since the old check could ask for a checkpoint at the instant of catching up, and the check of answers is the same.
+A closer test would keep the old deadline where no blackout follows. Only one draw was traced, and 40 fresh draws would all pass by chance about once in 11 tries at the old rate.
+
+**The keeper.** The wait drops only an order in which the script never reached its verdict. On 0.6.0 the author's two runs of the final form failed under load at `ingest(4)`, after the old disk had answered without k1.
+A trial ran each form four times on fa3be70e, on a busy machine. In all eight the answer without k1 lacked the saved alert, so both forms provoke the bug.
+
+| Form | Reported the lost alert | Stood at `ingest(4)` |
+|---|---|---|
+| Before | 3 | 1 |
+| Now | 0 | 4, of which one failed by itself with code 2 and three were stopped after 60 s |
+
+So a return of the bug would look like a broken set-up. The script should judge the answer without k1 before it ingests again.
