@@ -216,6 +216,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [The final check of 0.5.0](final-check-0.5.0.md)
 - [The final check of 0.6.0](final-check-0.6.0.md)
 - [Timing 0.6.0](timing-0.6.0.md)
+- [Timing 0.7.0](timing-0.7.0.md)
 - [What the checks of 0.4.0 still find](open-faults.md)
 - [Checks that fixes have changed](changed-checks.md)
 - [What became of the known issues of 0.5.0](known-issues-of-0.5.0.md)

@@ -18,7 +18,7 @@ Each crate above those then optimised as one unit. The program waits for the las
 | `node` | 26 | 12 | 4 |
 
 `spool` was the critical path, for the frozen shapes of its six formats. These crates now have 16 units, and those that never see a packet are optimised for size.
-The libraries should then end at about 70 s where they ended at 110, with `control` last. By those sums the build takes about 110 s. That is an estimate.
+The libraries should then end at about 70 s where they ended at 110, with `control` last. By those sums the build takes about 110 s. On an idle machine it then [took 103 s](timing-0.7.0.md#the-build).
 
 ## What it costs a packet
 Both builds are of de3dec0c. These are instructions, since time could not be compared.
