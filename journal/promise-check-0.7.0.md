@@ -98,3 +98,33 @@ In the first the rig failed on a status of the other build. The second met the f
 - Whether a backup was still running when its keeper was killed
 - Five keepers, full disks, a loss of power, and more than one machine
 - Records, tallies and victims have no witness but the reference, which shares their code.
+
+## The final build
+One fix followed, bb614b0dd: control starts a last round for tallies only once time has moved under the new format. A model that wrote none of it repeated the core of the check on that commit's build, `0.7.0+de4a7ee2b29fc396`.
+It made 11 runs on fresh seeds, with 95 faults, 9.7M frames and 21,828 alerts. All were judged, none failed, and no new bug showed. Nine used the same rig, and two `seine drill`. Up to six shared six cores, at the machine's loads of 49 to 77.
+
+- Alerts equalled the reference and appeared once, and each frame counted once. The seven runs of the rig with a history and the one drill stored each of 1.07M records once.
+- Tallies and victims were exact in the rig's nine runs. In the seven with a pipe, a seal or an upgrade, all keepers were then killed and started, and the incidents and the log stayed the same.
+- All 102 marks were kept, all seven backups were whole, and all 2,370 listed flows were named.
+
+| Scene | Seed | Faults | Frames | Alerts | Slowest, calm and in recovery |
+|---|---|---|---|---|---|
+| Files, any | 907999985 | 14 | 1.0M | 2,211 | 0.59 s, 3.35 s |
+| A tap, any | 668423876 | 16 | 0.9M | 2,214 | 0.30 s, 6.30 s |
+| A quiet tap loses its ingress, all keepers restart, and it is sealed | 865792620 | 8 | 0.6M | 939 | 0.29 s, 1.02 s |
+| The same, with the restart right after the seal | 743604654 | 7 | 0.6M | 939 | 0.30 s, 4.43 s |
+| A pipe breaks off, and all keepers restart | 92919255 | 9 | 0.9M | 4,562 | 0.53 s, 1.26 s |
+| The same, unpaced | 440848776 | 2 | 0.8M | 3,140 |  |
+| A pipe breaks off after five crashes of all nodes | 908599873 | 11 | 0.8M | 2,745 | 0.39 s, 10.46 s |
+| An upgrade from 0.6.0, and then crashes | 580827306 | 9 | 0.8M | 1,034 | 0.28 s, 6.26 s |
+| An upgrade after a crash of all nodes. Later all keepers restart, and the quiet tap is sealed. | 191056723 | 4 | 0.8M | 891 | 0.33 s, 5.81 s |
+| `seine drill --history --load rate=10k`, with seven chosen faults | 244260468 | 7 | 0.9M | 1,496 | 0.24 s, 5.86 s |
+| `seine drill --random 8 --load rate=20k` | 2667641080 | 8 | 1.8M | 1,657 | 0.26 s, 3.62 s |
+
+An upgrade and a restart of all keepers each count as a fault. In 907999985, `seine down` skipped its drain again, and with `tiny` the two decoys of `spam_bot` were named again.
+Where a killed tap was sealed, `seine flows` listed a gap of under a second at its end, though no frame or record was missing. That was not traced.
+
+Not checked:
+- A restart of the keepers while a broken pipe's `--wait` is still waiting. Both times the ingest had already returned.
+- An upgrade of a cluster whose sources had all ended under 0.6.0, which is the case that the fix changes. These runs show only that tallies are still exact where time moves.
+- The scenes of the three known bugs, apart from `seine down`, and slow worker nodes and records that are given up
