@@ -68,5 +68,5 @@ The last looks better, and was not tried. What one handover costs alerts at this
 Written before the machines were borrowed. Are the late spells gone with those two changes, and with the store's shorter replays? It is also the only run of the release's code.
 
 ## The third run: the best so far, on calmer hosts (940bbfd3)
-Seed 20270126, all 600 s, for 90 core-hours. The hosts withheld only 16 to 23 cores, as in [the first table](where-the-time-goes.md), so **this run does not show that the two changes work beside badly robbed machines.** Three nodes were shunned.
+Seed 20270126, all 600 s, for 90 core-hours. The hosts withheld only 16 to 23 cores, as in [the first table](where-the-time-goes.md), so **this run does not show that the two changes work beside badly robbed machines.** Two nodes were shunned.
 [Performance](../docs/performance.md#the-worst-day) has the alerts' delays, and [that table's page](where-the-time-goes.md#fourth-table-940bbfd3) the stages.
