@@ -44,7 +44,7 @@ The three builds took turns on the same four files, with the commands of the sta
 The stage `live` of `figures.py` ran three times, with 15 s of age and 30 s timed. Four mixes ran at once, each on 8 cores, which its senders, 0.6.0, 0.7.0 and Suricata 7.0.10 shared.
 The real flows were 5 GB: 107,321 flows in 5,318,554 packets.
 
-**The figures of CPU were lost.** Only the end of the output was kept, and the list of failed runs pushed them out of it. So the published costs beside Suricata are still 0.6.0's. The delays are 0.7.0's.
+**The figures of CPU were lost.** Only the end of the output was kept, and the list of failed runs pushed them out of it. The delays are 0.7.0's.
 
 | Mix | Median alert, s | Slowest alert, s | Mpps sent | Frames lost | By Suricata | Failed, with its seed |
 |---|---|---|---|---|---|---|
@@ -55,6 +55,19 @@ The real flows were 5 GB: 107,321 flows in 5,318,554 packets.
 
 Each failure said "a cluster lost frames, was late, or named other subjects than the reference". They are exactly the runs in which 0.7.0's slowest alert took over 1 s.
 The rest of their output is lost, so other subjects, or a failure of 0.6.0 too, are not ruled out. Nor is it known whether the shared cores caused the delays.
+
+### Again, with 16 cores for each mix (bb614b0d)
+Two rounds of the carrier's mix and real flows passed, with no lost frame and the reference's subjects. A third was cut off for time. Two rounds of the default mix and scans passed a limit of 120 s that we had set too low, and gave nothing.
+
+| ns a packet (ingress, keepers, workers) | Suricata | 0.6.0 | 0.7.0 | Slowest alert of each, s |
+|---|---|---|---|---|
+| Carrier, seed 211980 | 1,344 | 1,192 (414, 364, 414) | 1,096 (350, 298, 447) | 0.36; 0.35 |
+| Carrier, seed 166538 | 1,416 | 1,222 (402, 381, 439) | 1,120 (346, 310, 465) | 0.33; 0.35 |
+| Real flows | 760 | 1,196 (548, 273, 376) | 1,329 (597, 290, 443) | 0.26; 0.27 |
+| Real flows | 838 | 1,331 (614, 300, 417) | 1,443 (625, 317, 501) | 0.22; 0.23 |
+
+So the carrier's late alerts above came with the crowded cores. **The gains on files hardly show on a live tap at this rate, and real flows cost more in every tier.** That is not traced.
+0.6.0 had been published with 914 and 925, beside 1,651 and 844 for Suricata 8.0.9, from runs at 0.5 Mpps on a busy machine.
 
 ## The history, and networks with a feed
 These are of 0.7.0 on files at full speed. Three rounds were planned, and time ran out in the second.
