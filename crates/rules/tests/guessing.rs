@@ -148,6 +148,31 @@ fn a_hidden_verdict_is_a_break_in_only_of_a_client_that_was_guessing_there() {
 }
 
 #[test]
+fn bytes_that_were_not_read_prove_nothing_against_a_client() {
+    let omit = |logins: &mut Logins, kind: &[u8]| {
+        let anomaly = event(EventKind::StreamAnomaly, NAT, SERVER, 143);
+        let fields = [("kind", Value::Text(kind)), ("from_client", Value::Number(1))];
+        (0..50).for_each(|_| logins.run.send(with_fields(anomaly, &fields)));
+    };
+    let mut logins = Logins::new();
+    for nth in 0..400 {
+        let verdict = if nth % 20 == 7 { LoginFailed } else { LoginSucceeded };
+        logins.send(verdict, (NAT, SERVER), &format!("user{nth}"), nth + 1);
+    }
+    omit(&mut logins, b"omitted");
+    assert_eq!(logins.run.raised(), NOTHING);
+    omit(&mut logins, b"late_login");
+    assert_eq!(logins.rules(), ["tcp_evasion"]);
+
+    let mut logins = Logins::new();
+    (1..=10).for_each(|guess| logins.send(LoginFailed, (NAT, SERVER), "boss", guess));
+    logins.rules();
+    omit(&mut logins, b"omitted");
+    let proofs = Vec::from_iter(logins.run.alerts.iter().map(|it| it.shows("spoofable")));
+    assert_eq!(proofs, [Some("true")]);
+}
+
+#[test]
 fn so_is_one_who_sprays() {
     let mut logins = Logins::new();
     for nth in 0..300 {

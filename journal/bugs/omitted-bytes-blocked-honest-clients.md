@@ -1,0 +1,18 @@
+# Bytes that Seine had left out put honest clients on the block list
+**Found by** the check of real traffic on 0.7.0 (`verdicts/honest-redis-client-*`, `honest-mail-sender-*`, `long-token-*`, `lossy-mirror-*`, `hello-in-several-records-*` and `one-lost-frame-*`).
+
+**How it showed.** A Redis client that pipelines, a mail with the word "user" at a segment's start, a long token, a hello in several records, and LDAP behind a lossy mirror each raised a proved `tcp_evasion`.
+One lost bind of an application with 20 typos among 400 logins raised `guess_succeeded`, with severity 1, a victim and a block. 0.6.0 named none of them.
+
+**Cause.** A reader that needs a byte which thinning has omitted raises the anomaly `omitted`. Two rules took that for the client's own act, though Seine had chosen the bytes, or the mirror had lost them.
+Each reader guessed whether a login was at stake, and all six cases were wrong guesses.
+
+**Fix.** No guess can be good enough to block on, so the rules no longer rest on it.
+- `tcp_evasion` does not count `omitted`.
+- The hidden form of `guess_succeeded` needs a client that the server has let in nowhere within the window. It is always `spoofable`, so it blocks nobody. An anomaly that anybody can forge, such as that of spliced fragments, does not raise it.
+
+To excuse the six cases one by one was rejected: the seventh would have blocked somebody too.
+
+**Cost.** A client that pads its logins is no longer named for the padding alone. A guesser with an account of its own at that server no longer gets the hidden alert. Each pair with a good login has one more value in its shard.
+
+**Tests.** The six scripts, and `bytes_that_were_not_read_prove_nothing_against_a_client` in `crates/rules/tests/guessing.rs`.
