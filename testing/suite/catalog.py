@@ -44,6 +44,7 @@ def names_in(program: str, *flags: str) -> list[str]:
 def scripts() -> Iterator[Job]:
     folder, built = ROOT / "testing/bugs", ROOT / "target/bugs"
     programs = {"SEINE": "seine", "SEINE_FORMAT_6": "seine-6cdc6deb", "SEINE_FORMAT_7": "seine-fa3be70e"}
+    programs |= {"SEINE_FORMAT_8": "seine-a2156509"}
     programs |= {f"SEINE_0_{minor}": f"seine-0.{minor}.0" for minor in (1, 4)}
     env = {name: os.environ.get(name, str(built / program)) for name, program in programs.items()}
     for listing in ("fixed", "open"):

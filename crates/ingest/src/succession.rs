@@ -59,8 +59,8 @@ impl Watch {
         });
         if driver.was_admitted {
             signals.was_admitted.store(true, Ordering::Relaxed);
-        } else if !driver.wire.refused_peers().is_empty() {
-            driver.actor.await_switch();
+        } else if let Some(keeper) = driver.wire.refused_peers().first() {
+            driver.actor.await_switch(&keeper.build);
         }
         if signals.restarts.load(Ordering::Relaxed) {
             driver.actor.lose_patience();

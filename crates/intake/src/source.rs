@@ -138,7 +138,7 @@ pub trait SourceIngress: Actor {
     fn expect_successor(&mut self, _is_expected: bool) {}
 
     /// Tells a live tap that the cluster runs another build, and has never admitted this one.
-    fn await_switch(&mut self) {}
+    fn await_switch(&mut self, _build: &str) {}
 
     /// Tells a live tap that stops to leave in its spool what the cluster does not take.
     fn lose_patience(&mut self) {}

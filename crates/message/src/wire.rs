@@ -12,7 +12,7 @@ use crate::survey::Founding;
 
 /// The version of everything that this crate packs, on the wire and on disk.
 /// [`stored`](super::stored) also reads the earlier ones.
-pub const FORMAT: u8 = 8;
+pub const FORMAT: u8 = 9;
 
 /// Most headers and small bodies fit, so that their buffers never grow.
 const USUAL_PACKED_BYTES: usize = 96;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{At, Error};
 
 /// Files of an earlier format are read by name, so a field that is added needs a default.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 #[derive(Serialize, Deserialize)]
 struct Versioned<T> {

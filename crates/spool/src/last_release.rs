@@ -1,7 +1,5 @@
-//! A chunk as 0.6.0 reads it. Until the cluster has admitted this build, the upgrade can be called
-//! off, and an ingress of that release must then send the spool.
-//!
-//! Each release replaces this file by one for its own format.
+//! A chunk as the release that the cluster still runs reads it. Until the cluster has admitted this
+//! build, the upgrade can be called off, and an ingress of that release must then send the spool.
 
 use bytes::Bytes;
 use seine_detect::{BlindSpan, Redated};
@@ -11,11 +9,30 @@ use serde::Serialize;
 use crate::chunk::{Chunk, Encoding, Outline};
 use crate::message::ledger::Batch;
 use crate::message::tap::TapMark;
-use seine_stored::{by_name, v3, v7};
+use seine_stored::{by_name, v3, v7, v8};
 
-/// The first byte of its records.
-pub const FORMAT: u8 = 6;
-/// It finds a seam on one interface by time, and sorts out the neighbours by so many hashes.
+/// Those from which there is a live upgrade, each with the first byte of its records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Release {
+    V0_6 = 6,
+    V0_7 = 7,
+}
+
+impl Release {
+    pub fn of_build(build: &str) -> Self {
+        if build.starts_with("0.6.") { Self::V0_6 } else { Self::V0_7 }
+    }
+
+    pub(crate) fn that_packed(packed: &[u8]) -> Option<Self> {
+        match *packed.first()? {
+            v7::FORMAT => Some(Self::V0_6),
+            v8::FORMAT => Some(Self::V0_7),
+            _ => None,
+        }
+    }
+}
+
+/// 0.6.0 finds a seam on one interface by time, and sorts out the neighbours by so many hashes.
 const TAIL_FRAMES: usize = 64;
 
 /// The present shapes, with the fields that they have dropped since.
@@ -50,7 +67,11 @@ pub fn outline(outline: &Outline) -> Result<v3::Outline, String> {
     by_name(outline).map_err(|error| error.to_string())
 }
 
-pub fn chunk(chunk: &Chunk) -> Result<v7::Chunk, String> {
+pub fn chunk_for_0_7(chunk: &Chunk) -> Result<v8::Chunk, String> {
+    by_name(chunk).map_err(|error| error.to_string())
+}
+
+pub fn chunk_for_0_6(chunk: &Chunk) -> Result<v7::Chunk, String> {
     let Chunk { outline, encoding, batch, tap, first, offered, slices, hashes, .. } = chunk;
     let (lengths, slices) =
         seine_batch::for_last_release(&batch.slices, slices).map_err(|error| error.to_string())?;

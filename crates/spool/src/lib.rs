@@ -20,3 +20,4 @@ pub use self::fuzzing::count_spooled_chunks;
 pub use self::pipe_spool::PipeSpool;
 pub use self::segment::{DiskJob, HUNG_AFTER, SpoolDisk, hung};
 pub use self::spool::SpoolSize;
+pub use last_release::Release;

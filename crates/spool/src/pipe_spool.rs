@@ -25,7 +25,7 @@ use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::{Map, in_force};
 use crate::message::wire::pack;
 use crate::segment::{self, SpoolDisk};
-use seine_stored::{load_since_v7, v7};
+use seine_stored::{load_since_v7, v7, v8};
 
 const LOCK: &str = "lock";
 const RULES: &str = "rules-";
@@ -150,9 +150,9 @@ impl PipeSpool {
         for name in &self.inherited {
             let file = segment::read_small(&mut *self.disk, &self.keys, name).unwrap_or_default();
             if let Some(version) = rules_version(name) {
-                let stored = load_since_v7::<v7::RuleSet, RuleSet>(&file);
+                let stored = load_since_v7::<v7::RuleSet, v8::RuleSet, RuleSet>(&file);
                 rules.extend(stored.ok().map(|(set, _)| (version, set)));
-            } else if let Ok(batch) = load_since_v7::<v7::PipeHead, _>(&file) {
+            } else if let Ok(batch) = load_since_v7::<v7::PipeHead, v8::PipeHead, _>(&file) {
                 left.push(batch);
             } else {
                 unread += 1;

@@ -19,12 +19,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::chunk::{Chunk, Outline};
-use crate::last_release;
+use crate::last_release::{self, Release};
 use crate::message::tap::CaptureId;
-use seine_stored::{self as stored, v2, v3, v4, v5, v7};
+use seine_stored::{self as stored, v2, v3, v4, v5, v7, v8};
 
 /// The first byte of each record.
-const FORMAT: u8 = 7;
+const FORMAT: u8 = 8;
 const LENGTH_BYTES: usize = size_of::<u32>();
 const MAX_RECORD_BYTES: usize = 1 << 30;
 /// An outline is a few numbers, so its length tells it from other bytes.
@@ -117,17 +117,19 @@ pub fn hung() -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, "its disk does not answer")
 }
 
-/// A record, with its shapes in formats 1 to 5, which 6 shares. It is converted as [`stored`] says.
+/// A record, with its shapes in formats 1 to 7; 6 has that of 5. It is converted as [`stored`] says.
 pub trait Spooled: Serialize + DeserializeOwned {
     type V1: Serialize + DeserializeOwned;
     type V2: Serialize + DeserializeOwned;
     type V3: Serialize + DeserializeOwned;
     type V4: Serialize + DeserializeOwned;
     type V5: Serialize + DeserializeOwned;
+    type V7: Serialize + DeserializeOwned;
     /// If so, the last release's record is all that it needs.
     const IS_UNCHANGED: bool = false;
 
-    fn for_last_release(&self) -> Result<Self::V5, String>;
+    fn for_0_6(&self) -> Result<Self::V5, String>;
+    fn for_0_7(&self) -> Result<Self::V7, String>;
 }
 
 impl Spooled for Outline {
@@ -136,8 +138,13 @@ impl Spooled for Outline {
     type V3 = v3::Outline;
     type V4 = v3::Outline;
     type V5 = v3::Outline;
+    type V7 = v3::Outline;
 
-    fn for_last_release(&self) -> Result<Self::V5, String> {
+    fn for_0_6(&self) -> Result<Self::V5, String> {
+        last_release::outline(self)
+    }
+
+    fn for_0_7(&self) -> Result<Self::V7, String> {
         last_release::outline(self)
     }
 }
@@ -148,9 +155,14 @@ impl Spooled for Chunk {
     type V3 = v4::Chunk;
     type V4 = v5::Chunk;
     type V5 = v7::Chunk;
+    type V7 = v8::Chunk;
 
-    fn for_last_release(&self) -> Result<Self::V5, String> {
-        last_release::chunk(self)
+    fn for_0_6(&self) -> Result<Self::V5, String> {
+        last_release::chunk_for_0_6(self)
+    }
+
+    fn for_0_7(&self) -> Result<Self::V7, String> {
+        last_release::chunk_for_0_7(self)
     }
 }
 
@@ -161,9 +173,14 @@ impl Spooled for Bytes {
     type V3 = Self;
     type V4 = Self;
     type V5 = Self;
+    type V7 = Self;
     const IS_UNCHANGED: bool = true;
 
-    fn for_last_release(&self) -> Result<Self, String> {
+    fn for_0_6(&self) -> Result<Self, String> {
+        Ok(self.clone())
+    }
+
+    fn for_0_7(&self) -> Result<Self, String> {
         Ok(self.clone())
     }
 }
@@ -295,25 +312,21 @@ impl Segment {
     fn put<T: Spooled>(
         &self,
         value: &T,
-        serves_last_release: bool,
+        last_release: Option<Release>,
         at: u64,
         bytes: &mut Vec<u8>,
     ) -> Extent {
         let start = bytes.len() + LENGTH_BYTES;
         bytes.resize(start, 0);
-        let earlier = serves_last_release.then(|| value.for_last_release()).and_then(|earlier| {
-            earlier
-                .inspect_err(|error| {
-                    tracing::error!(error, "0.6.0 could not send a part of the spool")
-                })
-                .ok()
+        let earlier = last_release.map(|release| match release {
+            Release::V0_6 => value.for_0_6().map(|it| add(release as u8, &it, bytes)),
+            Release::V0_7 => value.for_0_7().map(|it| add(release as u8, &it, bytes)),
         });
-        if let Some(earlier) = &earlier {
-            postcard::to_io(&(last_release::FORMAT, earlier), &mut *bytes)
-                .expect("a Vec takes any length");
+        if let Some(Err(error)) = &earlier {
+            tracing::error!(error, "the running release could not send a part of the spool");
         }
-        if !(T::IS_UNCHANGED && earlier.is_some()) {
-            postcard::to_io(&(FORMAT, value), &mut *bytes).expect("a Vec takes any length");
+        if !(T::IS_UNCHANGED && earlier == Some(Ok(()))) {
+            add(FORMAT, value, bytes);
         }
         bytes.resize(bytes.len() + FileCipher::OVERHEAD, 0);
         let extent = Extent { offset: at + start as u64, len: bytes.len() - start };
@@ -333,24 +346,25 @@ impl Segment {
     }
 
     fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
-        match &*self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)? {
-            [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
-            [1, packed @ ..] => convert::<T::V1, T>(packed),
-            [2, packed @ ..] => convert::<T::V2, T>(packed),
-            [3, packed @ ..] => convert::<T::V3, T>(packed),
-            [4, packed @ ..] => convert::<T::V4, T>(packed),
-            // They differ only in the version of their slices.
-            [5 | 6, packed @ ..] => match postcard::take_from_bytes::<T::V5>(packed) {
-                Ok((_, [FORMAT, packed @ ..])) => {
-                    postcard::from_bytes(packed).map_err(|_| damaged())
-                }
-                Ok((old, _)) => stored::by_name(&old).map_err(io::Error::other),
-                Err(_) => Err(damaged()),
-            },
-            _ => {
-                Err(io::Error::other("it is in a format that this version of Seine does not read"))
-            }
-        }
+        decode(&self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)?)
+    }
+}
+
+fn add(format: u8, value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(&(format, value), bytes).expect("a Vec takes any length");
+}
+
+fn decode<T: Spooled>(record: &[u8]) -> io::Result<T> {
+    match record {
+        [FORMAT, packed @ ..] => postcard::from_bytes(packed).map_err(|_| damaged()),
+        [1, packed @ ..] => convert::<T::V1, T>(packed),
+        [2, packed @ ..] => convert::<T::V2, T>(packed),
+        [3, packed @ ..] => convert::<T::V3, T>(packed),
+        [4, packed @ ..] => convert::<T::V4, T>(packed),
+        // They differ only in the version of their slices.
+        [5 | 6, packed @ ..] => convert::<T::V5, T>(packed),
+        [7, packed @ ..] => convert::<T::V7, T>(packed),
+        _ => Err(io::Error::other("it is in a format that this version of Seine does not read")),
     }
 }
 
@@ -359,7 +373,7 @@ pub struct Appender {
     pub capture: CaptureId,
     kind: &'static str,
     segment_bytes: u64,
-    serves_last_release: bool,
+    last_release: Option<Release>,
     /// The segment that takes the next chunk, and its length.
     open: Option<(Arc<Segment>, u64)>,
 }
@@ -367,7 +381,7 @@ pub struct Appender {
 impl Appender {
     pub fn new(capture: CaptureId, kind: &'static str, spool_bytes: u64) -> Self {
         let segment_bytes = SEGMENT_BYTES.min(spool_bytes / LEAST_SEGMENTS);
-        Self { capture, kind, segment_bytes, serves_last_release: false, open: None }
+        Self { capture, kind, segment_bytes, last_release: None, open: None }
     }
 
     pub fn resize(&mut self, spool_bytes: u64) {
@@ -375,8 +389,8 @@ impl Appender {
     }
 
     /// The one that it returns goes on with the open segment.
-    pub fn lend(&mut self, serves_last_release: bool) -> Self {
-        Self { open: self.open.take(), serves_last_release, ..*self }
+    pub fn lend(&mut self, last_release: Option<Release>) -> Self {
+        Self { open: self.open.take(), last_release, ..*self }
     }
 
     pub fn append(
@@ -393,8 +407,8 @@ impl Appender {
             bytes = header;
             (segment.into(), 0)
         });
-        segment.put(outline, self.serves_last_release, len, &mut bytes);
-        let extent = segment.put(whole, self.serves_last_release, len, &mut bytes);
+        segment.put(outline, self.last_release, len, &mut bytes);
+        let extent = segment.put(whole, self.last_release, len, &mut bytes);
         if let Err(error) = disk.append(&segment.name, &bytes) {
             // Its end is unknown now, so it stays closed.
             self.release(disk, segment);
@@ -425,8 +439,11 @@ pub fn remove(disk: &mut dyn SpoolDisk, name: &str) {
 }
 
 fn convert<Old: Serialize + DeserializeOwned, T: Spooled>(packed: &[u8]) -> io::Result<T> {
-    let old: Old = postcard::from_bytes(packed).map_err(|_| damaged())?;
-    stored::by_name(&old).map_err(io::Error::other)
+    match postcard::take_from_bytes::<Old>(packed).map_err(|_| damaged())? {
+        (old, []) => stored::by_name(&old).map_err(io::Error::other),
+        // A later build has written both.
+        (_, later) => decode(later),
+    }
 }
 
 /// A small file that is written whole.

@@ -32,6 +32,7 @@ use super::dating::{Calibration, Dating, LONGEST_LEAD};
 use super::segment::{
     self, Appender, CHUNKS, Extent, HUNG_AFTER, Segment, SpoolDisk, is_disk_fault,
 };
+use crate::last_release::Release;
 use crate::message::map::Map;
 use crate::message::tap::{Boot, CaptureId};
 use crate::message::wire::pack;
@@ -144,8 +145,8 @@ pub struct Spool {
     memory_bytes: u64,
     /// Why the disk took nothing at the last try.
     pub write_error: Option<String>,
-    /// The cluster may still run the last release, whose ingress would then have to send this spool.
-    pub serves_last_release: bool,
+    /// The cluster may still run this release, whose ingress would then have to send this spool.
+    pub last_release: Option<Release>,
     /// Whether another running process captures this source here.
     pub has_sibling: bool,
     /// All that have done so, unless they were adopted since.
@@ -193,7 +194,7 @@ impl Spool {
             bytes: 0,
             memory_bytes: 0,
             write_error: None,
-            serves_last_release: false,
+            last_release: None,
             has_sibling: false,
             siblings: BTreeSet::new(),
         };
@@ -204,13 +205,13 @@ impl Spool {
 
     fn saved_map(&mut self) -> Option<Map> {
         let packed = segment::read_small(&mut *self.disk, &self.keys, MAP_FILE)?;
-        self.serves_last_release = packed.first() == Some(&stored::v7::FORMAT);
+        self.last_release = Release::that_packed(&packed);
         stored::load(&packed).ok().map(|(map, _)| map).filter(Map::is_sound)
     }
 
     /// Only a cluster of this build gives one.
     pub fn save_map(&mut self, map: &Map) {
-        self.serves_last_release = false;
+        self.last_release = None;
         let file = self.keys.encrypt_file(MAP_FILE, &pack(map));
         if let Err(error) = self.disk.replace(MAP_FILE, &file) {
             tracing::warn!(%error, name = MAP_FILE, "cannot save a file in the spool");
@@ -552,8 +553,8 @@ impl Spool {
                 |it: Outline| Some((it, self.reserve.unwritten((self.own, it.number))?));
             let originals =
                 overdue.chain(chunks.iter().map(|it| it.outline)).filter_map(unwritten).collect();
-            let files = [&mut self.file, &mut self.reserve.file]
-                .map(|it| it.lend(self.serves_last_release));
+            let files =
+                [&mut self.file, &mut self.reserve.file].map(|it| it.lend(self.last_release));
             let due = self.probe_at.as_mut().filter(|at| now >= **at);
             let probes = due.map(|at| *at = now + PROBE_EVERY).is_some();
             let back = Scribe::start(

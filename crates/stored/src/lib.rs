@@ -29,6 +29,7 @@ pub mod v4;
 pub mod v5;
 pub mod v6;
 pub mod v7;
+pub mod v8;
 
 use std::collections::BTreeMap;
 
@@ -63,19 +64,19 @@ pub mod read {
     use super::*;
 
     readers! {
-        append: Append, in v1 v2 v3 v4 v5 v6 v7;
+        append: Append, in v1 v2 v3 v4 v5 v6 v7 v8;
         central_snapshot: (Inbox, (u64, Vec<Alert>)), in v1 v2 v3;
-        control: Control, in v1 v2 v3 v4 v5 v6 v7;
-        control_command: ControlCommand, in v1 v2 v3 v4 v5 v6 v7;
-        deposit: Deposit, in v1 v2 v3 v4 v5 v6 v7;
-        inputs: Inputs, in v4 v5 v6 v7;
-        journal_command: JournalCommand, in v1 v2 v3 v4 v5 v6 v7;
-        ledgers: Ledgers, in v1 v2 v3 v4 v5 v6 v7;
-        map: Map, in v1 v2 v3 v4 v5 v6 v7;
+        control: Control, in v1 v2 v3 v4 v5 v6 v7 v8;
+        control_command: ControlCommand, in v1 v2 v3 v4 v5 v6 v7 v8;
+        deposit: Deposit, in v1 v2 v3 v4 v5 v6 v7 v8;
+        inputs: Inputs, in v4 v5 v6 v7 v8;
+        journal_command: JournalCommand, in v1 v2 v3 v4 v5 v6 v7 v8;
+        ledgers: Ledgers, in v1 v2 v3 v4 v5 v6 v7 v8;
+        map: Map, in v1 v2 v3 v4 v5 v6 v7 v8;
         partition_snapshot: (Inbox, Unforwarded), in v1 v2 v3;
-        records: Records, in v6 v7;
-        store_command: StoreCommand, in v1 v2 v3 v4 v5 v6 v7;
-        vault: Vault, in v4 v5 v6 v7;
+        records: Records, in v6 v7 v8;
+        store_command: StoreCommand, in v1 v2 v3 v4 v5 v6 v7 v8;
+        vault: Vault, in v4 v5 v6 v7 v8;
     }
 }
 
@@ -117,12 +118,15 @@ pub fn load_with<T: DeserializeOwned>(
     Ok((value.map_err(|error| WireError::Conversion(error.to_string()))?, rest))
 }
 
-/// The same for one that came with format 7, and whose frozen shape is the caller's.
-pub fn load_since_v7<V7: Serialize + DeserializeOwned, T: DeserializeOwned>(
-    bytes: &Bytes,
-) -> Result<(T, Bytes), WireError> {
+/// The same for one that came with format 7, and whose frozen shapes are the caller's.
+pub fn load_since_v7<V7, V8, T: DeserializeOwned>(bytes: &Bytes) -> Result<(T, Bytes), WireError>
+where
+    V7: Serialize + DeserializeOwned,
+    V8: Serialize + DeserializeOwned,
+{
     let read: Reader = |format, bytes| match format {
         v7::FORMAT => with_names::<V7>(format, bytes),
+        v8::FORMAT => with_names::<V8>(format, bytes),
         _ => Err(WireError::Format(format)),
     };
     load_with(read, bytes)
@@ -290,6 +294,6 @@ mod tests {
     #[test]
     fn a_message_of_format_1_and_data_of_a_later_format_are_refused() {
         assert!(matches!(wire::unpack::<u64>(&vec![1, 7].into()), Err(WireError::Format(1))));
-        assert!(matches!(load::<u64>(&vec![9, 7].into()), Err(WireError::Format(9))));
+        assert!(matches!(load::<u64>(&vec![10, 7].into()), Err(WireError::Format(10))));
     }
 }

@@ -85,7 +85,7 @@ impl TapIngress {
             }
             recorder.follow(map, shift)?;
         }
-        if has_new_rules || self.spool.serves_last_release {
+        if has_new_rules || self.spool.last_release.is_some() {
             self.recording.known_rules.extend(map.all_rules().flat_map(by_each_name));
             self.spool.save_map(map);
         }

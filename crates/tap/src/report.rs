@@ -74,8 +74,8 @@ impl SourceIngress for TapIngress {
         self.departure.expect_successor(is_expected);
     }
 
-    fn await_switch(&mut self) {
-        self.spool.serves_last_release = true;
+    fn await_switch(&mut self, build: &str) {
+        self.spool.last_release = Some(seine_spool::Release::of_build(build));
     }
 
     fn lose_patience(&mut self) {

@@ -53,6 +53,7 @@ const V4: Release = Release {
 const V5: Release = Release { format: 5, ..V2 };
 const V6: Release = Release { format: 6, ..V2 };
 const V7: Release = Release { format: 7, ..V2 };
+const V8: Release = Release { format: 8, ..V2 };
 
 struct Sample {
     release: &'static Release,
@@ -261,6 +262,11 @@ fn a_killed_cluster_of_0_6_0_finishes_the_attack() {
 }
 
 #[test]
+fn a_killed_cluster_of_0_7_0_finishes_the_attack() {
+    finish_the_attack_after_a_kill(&V8, "--set guess_succeeded.threshold=2", 1);
+}
+
+#[test]
 fn a_stopped_cluster_of_0_1_0_finishes_the_attack_and_keeps_its_rules() {
     finish_the_attack_after_a_stop_and_keep_the_rules(&V1);
 }
@@ -291,6 +297,11 @@ fn a_reshaped_cluster_of_0_6_0_finishes_the_attack_and_keeps_its_rules() {
 }
 
 #[test]
+fn a_reshaped_cluster_of_0_7_0_finishes_the_attack_and_keeps_its_rules() {
+    finish_the_attack_after_a_stop_and_keep_the_rules(&V8);
+}
+
+#[test]
 fn the_backup_of_format_6_is_restored_whole() {
     restore_the_backup(&V6);
 }
@@ -298,6 +309,11 @@ fn the_backup_of_format_6_is_restored_whole() {
 #[test]
 fn the_backup_of_0_6_0_is_restored_whole() {
     restore_the_backup(&V7);
+}
+
+#[test]
+fn the_backup_of_0_7_0_is_restored_whole() {
+    restore_the_backup(&V8);
 }
 
 fn restore_the_backup(release: &Release) {
@@ -322,7 +338,7 @@ fn assert_all_held(now: &[Value], then: &[Value]) {
 
 #[test]
 fn a_cluster_of_each_release_finishes_the_attack_in_another_shape() {
-    for release in [&V1, &V2, &V3, &V4, &V5, &V6, &V7] {
+    for release in [&V1, &V2, &V3, &V4, &V5, &V6, &V7, &V8] {
         let sample = Sample::unpack(release, "killed");
         sample.up("");
         sample.lab.seine("reshape --journals 4 --partitions 5").exits(0);
@@ -376,4 +392,10 @@ fn the_spool_of_format_6_is_sent_whole() {
 #[ignore = "needs root"]
 fn the_spool_of_0_6_0_is_sent_whole() {
     in_own_network(|| send_the_spool(&V7, 12_773, 0));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_spool_of_0_7_0_is_sent_whole() {
+    in_own_network(|| send_the_spool(&V8, 12_773, 0));
 }
