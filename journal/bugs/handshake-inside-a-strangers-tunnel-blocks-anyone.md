@@ -1,4 +1,6 @@
 # A handshake inside a stranger's tunnel put anybody on the block list
+Replaced in part: [a two-way tunnel proves nothing either](two-way-tunnel-blocks-any-address.md), unless its ends are named.
+
 **Found by** a check of the block list: 29 unanswered VXLAN datagrams held both sides of an FTP session, and its supposed client was listed.
 
 **Cause.** Any host's tunnel is opened, and only the innermost packet reached the flows. The same datagrams could raise `tcp_overlap` and `tcp_evasion`, which always claimed a proof.

@@ -34,9 +34,11 @@ export const actorOf = (incident) =>
   (incident.zone ? ` in zone ${incident.zone}` : "");
 
 /** @param {Incident} incident */
-export function stateBadges({ active, handled, returned, provisional, broken_into }) {
+export function stateBadges(incident) {
+  const { active, handled, returned, provisional, broken_into, maybe_broken_into } = incident;
   const states = [
     ...(broken_into ? [["bad", "broken into"]] : []),
+    ...(maybe_broken_into ? [["warn", "unproved break-in"]] : []),
     active ? ["warn", "active"] : ["idle", "quiet"],
     ...(handled ? [["calm", "handled"]] : []),
     ...(returned ? [["bad", "returned"]] : []),
@@ -48,14 +50,17 @@ export function stateBadges({ active, handled, returned, provisional, broken_int
 /** @param {string} id */
 export const openIncident = (id) => changeView("incidents", { incident: [id] }, "incident");
 
+/** @param {Incident} incident */
+const isVictim = ({ broken_into, maybe_broken_into }) => broken_into || maybe_broken_into;
+
 /**
  * The search for its alerts. A victim is the server of some, so only its id finds them all.
  * @param {Incident} incident
  */
 const searchOf = (incident) => ({
   rule: incident.rules,
-  client: incident.broken_into ? [] : [clientOf(incident)],
-  subject: [incident.broken_into ? incident.id : (incident.target?.trim() ?? "")],
+  client: isVictim(incident) ? [] : [clientOf(incident)],
+  subject: [isVictim(incident) ? incident.id : (incident.target?.trim() ?? "")],
 });
 
 /** @param {Incident} incident */
@@ -69,7 +74,7 @@ async function newestAlerts(incident) {
   const { alerts } = /** @type {Found} */ (await ask(`api/search?limit=${newest}`));
   const all = [...readAlerts(open), ...alerts.map(readAlert)].slice(0, NEWEST_ALERTS);
   return all.map(({ time, title, summary, isProvisional, record }) => {
-    const isSuffered = incident.broken_into && record.src_ip !== incident.source;
+    const isSuffered = isVictim(incident) && record.src_ip !== incident.source;
     const what = isSuffered ? `${title}, by ${record.src_ip}` : title;
     const text = summary ? `${what}: ${summary}` : what;
     const mark = isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];

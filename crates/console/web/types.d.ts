@@ -122,6 +122,7 @@ export interface Incident {
   attempts: number;
   ours: boolean;
   broken_into: boolean;
+  maybe_broken_into: boolean;
   handled_by: string | null;
   handled_at: string | null;
   handled_why: string | null;

@@ -39,6 +39,7 @@ impl Detector {
     pub fn new(program: Arc<Program>) -> Result<Self, CompileError> {
         let mut config = seine_flow::Config::new(program.needs())?;
         config.mirrors = program.networks().mirrors.clone();
+        config.tunnel_ends = program.networks().tunnel_ends.clone();
         if program.networks().has_port_blocks() {
             config.subscribers = Some(Box::new(ByPortBlock(program.networks().clone())));
         }

@@ -43,6 +43,8 @@ pub struct Config {
     pub subscribers: Option<Box<dyn Subscribers>>,
     /// The senders whose tunnels hold copies of real traffic.
     pub mirrors: Vec<RangeInclusive<Addr>>,
+    /// The hosts whose tunnels with each other carry only what they were sent.
+    pub tunnel_ends: Vec<RangeInclusive<Addr>>,
 }
 
 impl Config {
@@ -65,6 +67,7 @@ impl Config {
             steps: Steps::default(),
             subscribers: None,
             mirrors: Vec::new(),
+            tunnel_ends: Vec::new(),
         })
     }
 
@@ -76,23 +79,28 @@ impl Config {
             .map_or(*ends, |it| Endpoints { client: it.client_of(ends), ..*ends })
     }
 
-    /// The outermost one in which a packet travelled, before any mirror copied it.
+    /// The outermost one in which a packet travelled, before any mirror copied it. The ends of a tunnel choose the
+    /// addresses inside, so it is [`Tunnel::UNNAMED`] unless the operator has named the ends of each.
     #[inline]
     pub(crate) fn tunnel_of(&self, packet: &Packet) -> Tunnel {
-        let is_mirror = |tunnel @ Tunnel(sender, _)| {
-            let has_sender = |mirror: &RangeInclusive<Addr>| {
-                (Tunnel::site(*mirror.start())..=Tunnel::site(*mirror.end())).contains(&sender)
-            };
-            tunnel != Tunnel::NONE && self.mirrors.iter().any(has_sender)
+        let has = |hosts: &[RangeInclusive<Addr>], site| {
+            hosts
+                .iter()
+                .any(|it| (Tunnel::site(*it.start())..=Tunnel::site(*it.end())).contains(&site))
         };
-        match packet.route.0 {
-            [outer, ..] if !is_mirror(outer) => outer,
+        let is_mirror = |tunnel: Tunnel| tunnel.is_known() && has(&self.mirrors, tunnel.0);
+        let mirrors = match packet.route.0 {
+            [Tunnel::NONE, ..] => return Tunnel::NONE,
+            [outer, ..] if !is_mirror(outer) => 0,
             // A mirror's address may also be an end of a two-way tunnel, which leads elsewhere.
-            [outer, inner, third] if is_mirror(inner) && inner.receiver() == outer.receiver() => {
-                third
-            }
-            [_, inner, _] => inner,
-        }
+            [outer, inner, _] if is_mirror(inner) && inner.receiver() == outer.receiver() => 2,
+            _ => 1,
+        };
+        let is_named = |site| has(&self.tunnel_ends, site) || has(&self.mirrors, site);
+        let travelled = &packet.route.0[mirrors..];
+        let are_named = (travelled.iter().filter(|it| **it != Tunnel::NONE))
+            .all(|it| it.is_known() && is_named(it.0) && is_named(it.receiver()));
+        if are_named { travelled[0] } else { Tunnel::UNNAMED }
     }
 
     pub fn needs(&self) -> &Needs {

@@ -6,7 +6,7 @@ use seine_model::{Addr, Hosts, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
-use crate::record::{Proof, Record, is_broken_into};
+use crate::record::{Proof, Record, is_victim};
 use crate::{Actor, Clocks, Id, Incidents};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl BlockListing {
             let parts = self.silences.sift(&record);
             if let Some(age) = parts.iter().filter_map(|part| part.proof.as_ref()).map(age).min()
                 && age < self.lasts
-                && !is_broken_into(&record.parts)
+                && !is_victim(&record.parts)
                 && let Some(address) = routed_host(&record).filter(|it| !view.ours.has(*it))
             {
                 let seconds_left = (self.lasts - age).div_ceil(SECOND);

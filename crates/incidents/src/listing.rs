@@ -8,7 +8,7 @@ use seine_model::{Alert, Hosts, Time, Way};
 use serde::{Deserialize, Serialize};
 
 use crate::decision::Silences;
-use crate::record::{Mark, Part, QUIET, Record, attempts, is_broken_into, is_ours, way};
+use crate::record::{Mark, Part, QUIET, Record, attempts, is_broken_into, is_ours, is_victim, way};
 use crate::{Actor, Id, Incidents, Note, Plot, Side};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,6 +68,8 @@ pub struct Incident {
     pub note: Option<Box<Note>>,
     pub ours: bool,
     pub broken_into: bool,
+    /// Its only break-ins are some that anybody could have made up.
+    pub maybe_broken_into: bool,
     pub severity: u8,
     pub rules: Vec<String>,
     /// The saved ones.
@@ -210,6 +212,7 @@ impl Incident {
         let mut rules = Vec::from_iter(parts.iter().map(|part| part.rule.clone()));
         rules.sort();
         rules.dedup();
+        let broken_into = is_broken_into(parts.iter().copied());
         Self {
             id,
             actor: record.actor.clone(),
@@ -222,7 +225,8 @@ impl Incident {
             returned: record.mark(parts) == Mark::Returned,
             note: record.note.clone(),
             ours: is_ours(&record.actor, parts),
-            broken_into: is_broken_into(parts.iter().copied()),
+            broken_into,
+            maybe_broken_into: !broken_into && is_victim(parts.iter().copied()),
             severity: parts.iter().map(|part| part.severity).min().unwrap_or(0),
             rules,
             alerts: saved,

@@ -10,7 +10,9 @@ use crate::{Actor, Attempts, Note, Side};
 /// An actor that has been quiet for this long has stopped.
 pub const QUIET: Time = 15 * 60 * SECOND;
 const REMEMBERED_PAUSES: usize = 256;
+/// The severity of a break-in for its victim, and of one that anybody could have made up.
 const WORST: u8 = 1;
+const DOUBTFUL: u8 = 2;
 /// The client of such an alert is ours.
 pub const FROM_US: [Way; 2] = [Way::Outbound, Way::Internal];
 
@@ -70,7 +72,7 @@ pub struct Comeback {
     unheard: Vec<String>,
 }
 
-/// The last saved alert that proved its client's address.
+/// The last saved alert that proved its client's address, and blamed it for what it did itself.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Proof {
     pub time: Time,
@@ -81,6 +83,14 @@ pub struct Proof {
 
 pub fn is_proof(alert: &Alert) -> bool {
     alert.shows("spoofable") == Some("false")
+}
+
+fn severity(alert: &Alert, side: Side) -> u8 {
+    match side {
+        Side::Attacker => alert.severity,
+        Side::Victim if alert.shows("spoofable") == Some("true") => DOUBTFUL,
+        Side::Victim => WORST,
+    }
 }
 
 /// The time of the first attempt that its evidence tells of.
@@ -109,8 +119,8 @@ impl Record {
         // After a restore of format 7 or earlier, it may be of an older capture.
         let is_earlier = |part: &&Part| part.first_seen.saturating_sub(alert.time) > QUIET;
         let is_worse = self.was_handled
-            && (side == Side::Victim
-                || known.is_none_or(|at| alert.severity < self.parts[at].severity)
+            && ((side, severity(alert, side)) == (Side::Victim, WORST)
+                || known.is_none_or(|at| severity(alert, side) < self.parts[at].severity)
                 || heard.iter().all(is_earlier));
         let at = known.unwrap_or_else(|| {
             let part = Part::new(alert, side);
@@ -222,29 +232,34 @@ pub fn way(parts: &[&Part]) -> Option<Way> {
     })
 }
 
-pub fn is_broken_into<'a>(parts: impl IntoIterator<Item = &'a Part>) -> bool {
+/// Whether any alert tells of a break-in at it, even one that may be made up.
+pub fn is_victim<'a>(parts: impl IntoIterator<Item = &'a Part>) -> bool {
     parts.into_iter().any(|part| part.side == Side::Victim)
+}
+
+pub fn is_broken_into<'a>(parts: impl IntoIterator<Item = &'a Part>) -> bool {
+    is_victim(parts.into_iter().filter(|part| part.severity == WORST))
 }
 
 /// Whether any alert has found it in the operator's networks.
 pub fn is_ours(actor: &Actor, parts: &[&Part]) -> bool {
     let is_from_us = |part: &&Part| FROM_US.iter().any(|way| part.ways[*way as usize] > 0);
     matches!(actor, Actor::Hosts(_))
-        && (is_broken_into(parts.iter().copied()) || parts.iter().any(is_from_us))
+        && (is_victim(parts.iter().copied()) || parts.iter().any(is_from_us))
 }
 
 impl Part {
     fn new(alert: &Alert, side: Side) -> Self {
         let family = digest(&(&alert.category, alert.endpoints.proto)) as u16;
-        let (family, severity, first_seen) = match side {
-            Side::Attacker => (family, alert.severity, first_seen(alert).unwrap_or(alert.time)),
-            Side::Victim => (!family, WORST, alert.time),
+        let (family, first_seen) = match side {
+            Side::Attacker => (family, first_seen(alert).unwrap_or(alert.time)),
+            Side::Victim => (!family, alert.time),
         };
         Self {
             rule: alert.rule.clone(),
             side,
             family,
-            severity,
+            severity: severity(alert, side),
             alerts: 0,
             ways: [0; 4],
             first_seen,
@@ -287,7 +302,7 @@ impl Part {
         let ([lowest, highest], server) = (self.servers, alert.endpoints.server);
         self.alerts += 1;
         self.tally.reread.iter_mut().for_each(|it| it.note_new_alert(alert.time));
-        self.severity = self.severity.min(alert.severity);
+        self.severity = self.severity.min(severity(alert, self.side));
         self.first_seen = self.first_seen.min(alert.time);
         self.last_seen = self.last_seen.max(alert.time);
         self.servers = [lowest.min(server), highest.max(server)];
@@ -295,7 +310,7 @@ impl Part {
             self.ways[way as usize] = self.ways[way as usize].saturating_add(1);
         }
         // An older capture, after a restore of format 7 or earlier, must not shorten a proof.
-        if is_proof(alert) {
+        if is_proof(alert) && alert.shows("blockable") != Some("false") {
             let time = self.proof.as_ref().map_or(0, |it| it.time).max(alert.time);
             self.proof = Some(Proof { time, saved_at, restored_at: 0 });
         }

@@ -445,6 +445,31 @@ fn a_victim_has_an_incident_of_its_own_which_its_alerts_join() {
 }
 
 #[test]
+fn a_break_in_that_anybody_could_make_up_passes_for_no_real_one() {
+    let real = break_in("203.0.113.7", "10.0.0.1", 5);
+    let mut forged = Alert { severity: 1, ..real.clone() };
+    forged.evidence[0].1 = vec!["true".into()];
+    let shown = |view: &Incidents| {
+        ours(view).pop().map(|it| (it.broken_into, it.maybe_broken_into, it.severity, it.handled))
+    };
+    let mut view = view_of(std::slice::from_ref(&forged));
+    assert_eq!(shown(&view), Some((false, true, 2, false)));
+    (0..9).for_each(|_| view.add_alert(&real, 0));
+    assert_eq!(shown(&view), Some((true, false, 1, false)));
+    view.decide(Decision::Handle(ours(&view)[0].id), 0);
+    view.add_alert(&forged, 0);
+    assert_eq!(shown(&restored(&view, 0)), Some((true, false, 1, true)));
+}
+
+#[test]
+fn a_proved_client_is_not_blocked_for_what_others_did() {
+    let mut entry = break_in("203.0.113.7", "10.0.0.1", 0);
+    entry.evidence.push(("blockable".into(), vec!["false".into()]));
+    let view = view_of(&[entry]);
+    assert!(ours(&view)[0].broken_into && blocked(&view, Clocks::default()).is_empty());
+}
+
+#[test]
 fn what_is_done_about_an_attacker_leaves_its_victim_open() {
     let entry = break_in("10.0.0.9", "10.0.0.1", 0);
     for (decision, is_left) in [

@@ -72,9 +72,10 @@ impl Alert {
     /// Whether it tells of a login with guessed or stolen credentials, at the server that it names.
     pub fn is_break_in(&self) -> bool {
         const VALID_ACCOUNTS: &str = "T1078";
-        let server = Hosts::at(self.endpoints.server, None);
+        let server = self.endpoints.server;
+        let is_server = |it: Hosts| (it.first, it.last) == (server, server);
         self.technique.split('.').next() == Some(VALID_ACCOUNTS)
-            && self.subject.split(' ').any(|word| Hosts::read(word) == Some(server))
+            && self.subject.split(' ').any(|word| Hosts::read(word).is_some_and(is_server))
     }
 
     pub fn victim(&self) -> Option<Hosts> {

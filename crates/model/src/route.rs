@@ -2,7 +2,7 @@
 
 use crate::Addr;
 
-/// The outermost three, since the first two may be mirrors'.
+/// The outermost three, since the first two may be mirrors'. The third is unknown if it holds more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Route(pub [Tunnel; 3]);
 
@@ -24,6 +24,9 @@ impl Route {
     /// That of a packet inside one that came this way.
     #[inline(always)]
     pub fn through(self, sender: Addr, receiver: Addr) -> Self {
+        if let [outer, inner, Tunnel(1.., _)] = self.0 {
+            return Self([outer, inner, Tunnel::UNKNOWN]);
+        }
         self.with_next(|next| match next {
             Tunnel::REDIRECTED => Tunnel(Tunnel::site(sender), EQUAL),
             _ => Tunnel::between(sender, receiver),
@@ -58,6 +61,8 @@ impl Tunnel {
     pub const NONE: Self = Self(0, 0);
     /// It is opposite to none.
     pub const UNKNOWN: Self = Self(0, EQUAL);
+    /// Stands for any whose ends the operator has not named. It is opposite to none either.
+    pub const UNNAMED: Self = Self(0, RESERVED);
     /// See [`Route::redirected`].
     const REDIRECTED: Self = Self(0, HIGHER);
 
@@ -68,6 +73,11 @@ impl Tunnel {
             [high, _] if high >> 48 == 0 => RESERVED,
             [high, _] => high,
         }
+    }
+
+    /// Whether it is a tunnel, and has a sender.
+    pub fn is_known(self) -> bool {
+        self.0 != 0
     }
 
     /// The site of its receiver.

@@ -22,8 +22,10 @@ const PORT_BLOCK: &str = "port-block:";
 const NAT: &str = "nat";
 /// The network of the devices that send copies of traffic in a tunnel.
 const MIRRORS: &str = "mirrors";
-/// The network under which a translator shows IPv4 hosts.
-const NAT64: &str = "nat64";
+/// The network of the hosts whose tunnels with each other prove the addresses inside.
+const TUNNELS: &str = "tunnels";
+/// The network under which a translator shows IPv4 hosts. They are outside.
+pub(crate) const NAT64: &str = "nat64";
 
 #[derive(Clone, Debug, Default)]
 pub struct Networks {
@@ -34,6 +36,7 @@ pub struct Networks {
     /// Gives an address's [`Allotment`].
     pub(crate) allotments: Option<Arc<Lookup>>,
     pub mirrors: Vec<RangeInclusive<Addr>>,
+    pub tunnel_ends: Vec<RangeInclusive<Addr>>,
     pub(crate) nat64: Nat64,
 }
 
@@ -103,18 +106,24 @@ impl Networks {
         }
         let flow = alert.endpoints;
         let [client, server] = [flow.client, flow.server].map(|addr| self.name_of(addr));
-        alert
-            .add_label(Label::Direction, [Way::between(client.is_some(), server.is_some()).name()]);
+        let is_inside = |network: Option<&str>| network.is_some_and(|name| name != NAT64);
+        let way = Way::between(is_inside(client), is_inside(server));
+        alert.add_label(Label::Direction, [way.name()]);
         alert.add_label(
             Label::Network,
             client.into_iter().chain(server.filter(|_| server != client)),
         );
         alert.add_label(Label::ClientPorts, self.block_of(flow.client, flow.client_port));
-        if server.is_some() && alert.is_break_in() {
+        if server.is_some_and(has_hosts) && alert.is_break_in() {
             let victim = Hosts::at(flow.server, self.block_of(flow.server, flow.server_port));
             alert.add_label(Label::Victim, [victim]);
         }
     }
+}
+
+/// Whether the addresses of the network with this name are the operator's hosts.
+fn has_hosts(name: &str) -> bool {
+    ![MIRRORS, NAT64].contains(&name)
 }
 
 fn setting(kind: &str, flag: &str, advice: &str) -> Result<(String, String), String> {
@@ -157,13 +166,15 @@ impl Builder {
         named.extend(Vec::from_iter(unnamed.map(|prefix| (*prefix, NAT.to_owned()))));
         let allotments = Vec::from_iter(nat.iter().map(|(prefix, it)| (*prefix, it.number())));
         let called = |wanted| named.iter().filter(move |it| it.1 == wanted).map(|it| *it.0);
-        let has_hosts = |name: &String| ![MIRRORS, NAT64].contains(&name.as_str());
         let hosts = Vec::from_iter(named.iter().map(|(it, name)| (*it, has_hosts(name).into())));
+        let addresses = |it: IpNet| it.network().into()..=it.broadcast().into();
         Networks {
-            hosts: named.values().any(has_hosts).then(|| Arc::new(Lookup::by_prefix(&hosts, 0))),
-            mirrors: called(MIRRORS)
-                .map(|it| it.network().into()..=it.broadcast().into())
-                .collect(),
+            hosts: named
+                .values()
+                .any(|it| has_hosts(it))
+                .then(|| Arc::new(Lookup::by_prefix(&hosts, 0))),
+            mirrors: called(MIRRORS).map(addresses).collect(),
+            tunnel_ends: called(TUNNELS).map(addresses).collect(),
             nat64: Nat64::with_own(called(NAT64)),
             names: (!named.is_empty()).then(|| Arc::new(Lookup::names(named))),
             allotments: (!nat.is_empty()).then(|| Arc::new(Lookup::by_prefix(&allotments, 0))),

@@ -43,8 +43,9 @@ fn port_blocks_move_no_table() {
 #[test]
 fn rules_and_alerts_agree_on_direction_and_network() {
     let rule = "rule r { on attempt_failed { alert direction, network, server.network, client } }";
-    let mut run = Run::new(rule, &OURS);
+    let mut run = Run::new(rule, &[&OURS[..], &["network:nat64=2001:db8:64::/96"]].concat());
     for (client, server, expected) in [
+        ("2001:db8::1", "2001:db8:64::1", "transit nat64 nat64 2001:db8::1"),
         ("100.64.0.1", "8.8.8.8", "outbound homes  100.64.0.1"),
         ("8.8.8.8", "100.64.9.1", "inbound lab lab 8.8.8.8"),
         ("192.0.2.1", "100.64.0.1", "internal nat homes 192.0.2.1:39936-40447"),

@@ -29,6 +29,7 @@ pub struct ShownIncident {
     pub ours: bool,
     #[serde(default)]
     pub broken_into: bool,
+    pub maybe_broken_into: bool,
     pub handled_by: Option<String>,
     pub handled_at: Option<String>,
     pub handled_why: Option<String>,
@@ -61,6 +62,7 @@ impl From<Incident> for ShownIncident {
             attempts,
             ours: incident.ours,
             broken_into: incident.broken_into,
+            maybe_broken_into: incident.maybe_broken_into,
             handled_by: incident.note.as_ref().map(|note| note.by.clone()),
             handled_at: incident.note.as_ref().map(|note| eve_timestamp(note.at)),
             handled_why: incident.note.map(|note| note.why).filter(|why| !why.is_empty()),

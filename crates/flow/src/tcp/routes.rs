@@ -1,5 +1,5 @@
 //! Whether a connection's two sides have travelled in opposite directions. If not, one host may have
-//! written both into a tunnel, and the handshake proves no address.
+//! written both into a tunnel, and the handshake proves no address. Nor does one in a tunnel of strangers.
 
 use seine_model::{Packet, Tunnel};
 use serde::{Deserialize, Serialize};

@@ -8,6 +8,8 @@ use crate::harness::*;
 const OURS: Addr = Addr::v4(0x0a00_0001);
 const MIRROR: Addr = Addr::v4(0x0a00_0002);
 const STRANGER: Addr = Addr::v4(0xcb00_7142);
+const BRANCH: Addr = Addr::v4(0x0a00_0003);
+const OURS_V6: u128 = 0x2001_0db8 << 96;
 
 fn tunnel(sender: Addr, receiver: Addr) -> Route {
     Route::DIRECT.through(sender, receiver)
@@ -22,19 +24,33 @@ fn carry(talk: &mut Talk, [of_client, of_server]: [Route; 2]) {
 fn proofs(talk: &Talk) -> Vec<bool> {
     let mut config = config(&[LoginFailed, OverlapConflict]);
     config.mirrors = vec![MIRROR..=MIRROR];
+    config.tunnel_ends =
+        vec![OURS..=OURS, BRANCH..=BRANCH, Addr(OURS_V6)..=Addr(OURS_V6 | 1 << 65)];
     talk.run(&config).0.iter().map(|seen| !seen.is_spoofable).collect()
 }
 
 #[test]
-fn only_a_two_way_tunnel_or_a_named_mirror_proves() {
+fn only_a_two_way_tunnel_between_named_ends_or_a_named_mirror_proves() {
     let (inward, outward) = (tunnel(STRANGER, OURS), tunnel(OURS, STRANGER));
     let mirrored = |sender, receiver| tunnel(MIRROR, OURS).through(sender, receiver);
-    let [near, next, far] = [1, 2, 1 << 64].map(|host| Addr(0x2001_0db8 << 96 | host));
+    let [near, next, far] = [1, 2, 1 << 64].map(|host| Addr(OURS_V6 | host));
     let cases = [
         ([Route::DIRECT; 2], true),
-        ([inward, outward], true),
+        ([tunnel(BRANCH, OURS), tunnel(OURS, BRANCH)], true),
+        ([inward, outward], false),
+        ([outward, inward], false),
+        ([tunnel(BRANCH, OURS); 2], false),
+        // A subscriber's own tunnel, within the operator's.
+        (
+            [
+                tunnel(BRANCH, OURS).through(STRANGER, OURS),
+                tunnel(OURS, BRANCH).through(OURS, STRANGER),
+            ],
+            false,
+        ),
         ([tunnel(MIRROR, OURS); 2], true),
-        ([mirrored(STRANGER, OURS), mirrored(OURS, STRANGER)], true),
+        ([mirrored(BRANCH, OURS), mirrored(OURS, BRANCH)], true),
+        ([mirrored(STRANGER, OURS), mirrored(OURS, STRANGER)], false),
         ([tunnel(near, next), tunnel(next, near)], true),
         ([tunnel(near, far), tunnel(far, near)], true),
         ([inward; 2], false),
@@ -114,8 +130,10 @@ fn a_mirror_inside_another_proves_what_it_would_alone() {
     let twice = tunnel(MIRROR, OURS).through(MIRROR, OURS);
     let both_ways = |outer: Route, a, b| [outer.through(a, b), outer.through(b, a)];
     for (routes, is_proof) in [
-        (both_ways(twice, STRANGER, OURS), true),
-        (both_ways(tunnel(MIRROR, OURS), MIRROR, STRANGER), true),
+        (both_ways(twice, BRANCH, OURS), true),
+        (both_ways(twice, STRANGER, OURS), false),
+        (both_ways(twice, BRANCH, OURS).map(|it| it.through(STRANGER, OURS)), false),
+        (both_ways(tunnel(MIRROR, OURS), MIRROR, BRANCH), true),
         ([twice.through(STRANGER, OURS); 2], false),
         (both_ways(twice.through(STRANGER, OURS), STRANGER, OURS), false),
         ([twice.through(MIRROR, OURS).through(STRANGER, OURS); 2], false),

@@ -227,8 +227,15 @@ impl Body<'_> {
                 let port = self.expect(port, &Type::Int)?[0];
                 return Ok(scalar(Type::Int, self.port_block(words[0], port)));
             }
-            (Type::Addr, _) => known
-                .extend(["is_ours", "is_v6", "network", "port_block", "prefix"].map(String::from)),
+            (Type::Addr, "subscriber") => {
+                let [port] = exactly(name, arguments)?;
+                let port = self.expect(port, &Type::Int)?[0];
+                return Ok(scalar(Type::Addr, self.subscriber(words[0], port)));
+            }
+            (Type::Addr, _) => known.extend(
+                ["is_ours", "is_v6", "network", "port_block", "prefix", "subscriber"]
+                    .map(String::from),
+            ),
             (Type::Digest, "is_known") => {
                 exactly::<0>(name, arguments)?;
                 let unknown = self.int(0);

@@ -3,6 +3,7 @@
 use super::statements::Body;
 use super::values::scalar;
 use crate::graph::{FALSE, Node, Typed, Value, field};
+use crate::networks::NAT64;
 use crate::operators::{Binary, Unary};
 use crate::types::Type;
 use crate::wire::Repr;
@@ -10,11 +11,16 @@ use crate::wire::Repr;
 impl Body<'_> {
     /// Behind a port block, it is the subscriber.
     pub fn client(&mut self) -> Value {
+        self.subscriber(field::CLIENT, field::CLIENT_PORT)
+    }
+
+    /// Whoever has a port of an address.
+    pub fn subscriber(&mut self, addr: Value, port: Value) -> Value {
         if self.networks.allotments.is_none() {
-            return field::CLIENT;
+            return addr;
         }
-        let block = self.port_block(field::CLIENT, field::CLIENT_PORT);
-        self.graph.add(Node::Binary(Binary::Subscriber, field::CLIENT, block), Repr::Addr)
+        let (host, block) = (self.host(addr), self.port_block(addr, port));
+        self.graph.add(Node::Binary(Binary::Subscriber, host, block), Repr::Addr)
     }
 
     /// A number for the block that has a port of an address, or 0.
@@ -62,9 +68,12 @@ impl Body<'_> {
             return None;
         }
         let [client, server] = [field::CLIENT, field::SERVER].map(|end| self.network_of(end));
-        let none = self.text("");
-        let [client_is_foreign, server_is_foreign] =
-            [client, server].map(|network| self.graph.binary(Binary::TextEqual, network, none));
+        let outside = [self.text(""), self.text(if name == "network" { "" } else { NAT64 })];
+        let [client_is_foreign, server_is_foreign] = [client, server].map(|network| {
+            let [is_unnamed, is_translated] =
+                outside.map(|it| self.graph.binary(Binary::TextEqual, network, it));
+            self.graph.select(is_unnamed, is_unnamed, is_translated)
+        });
         let [foreign, own] = match name {
             "network" => [server, client],
             _ => [false, true].map(|client_is_ours| {

@@ -171,6 +171,7 @@ fn row(it: ShownIncident) -> [String; 10] {
     });
     let states = [
         (it.broken_into, "broken-into"),
+        (it.maybe_broken_into, "unproved-break-in"),
         (it.active, "active"),
         (!it.active, "quiet"),
         (it.handled, "handled"),
