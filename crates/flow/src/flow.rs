@@ -139,6 +139,12 @@ pub fn serial(now: Time, replaced: Option<u32>) -> u32 {
     clock.wrapping_add((lead.max(-1) as u32).wrapping_add(1))
 }
 
+/// How long ago the flow with this serial began, or up to a millisecond more.
+#[inline]
+pub fn age_of_flow(began: u32, now: Time) -> Time {
+    (serial(now, None).wrapping_sub(began) as i32).max(0) as Time * MS + MS
+}
+
 /// Whether a slower tap may yet bring what came just before the start of a flow with this serial.
 #[inline(always)]
 pub fn is_within_skew(began: u32, now: Time) -> bool {

@@ -247,6 +247,11 @@ impl Flows {
                 (stamp.time, source),
             )
         };
+        let is_of_first_source = &mut |ends: &_, stamp: Stamp| {
+            let source = ranking.source_of(stamp).unwrap_or(stamp.source.into());
+            let memory = (&mut **sightings.borrow_mut(), &history.borrow().memories);
+            crate::seen_twice::is_of_first_source(memory, ends, (stamp.time, source))
+        };
         let datagrams = &datagrams;
         Turns {
             config,
@@ -264,6 +269,7 @@ impl Flows {
             emit,
             keep_in_use,
             is_copy,
+            is_of_first_source,
             replies: 0,
         }
         .take_all(plan);

@@ -83,6 +83,7 @@ impl History {
             EventKind::DnsQuery
                 | EventKind::DnsAnswered
                 | EventKind::DnsResolved
+                | EventKind::DnsReferred
                 | EventKind::Nxdomain
                 | EventKind::AnswerDue
                 | EventKind::ServiceDatagram

@@ -37,6 +37,7 @@ mod wrapped;
 
 pub use config::{Config, Subscribers};
 pub use counts::{Counts, Handshakes};
+pub use flow::age_of_flow;
 pub use flows::Flows;
 pub use ranking::Ranking;
 pub use saved::LoadError;

@@ -15,6 +15,9 @@ const EARLIEST_REPEAT: Time = 5 * MS;
 /// In the place of a protocol, in the name of a packet. No event has it.
 const PACKET: u8 = u8::MAX - 1;
 
+/// The same, in the name of a flow's direction.
+const DIRECTION: u8 = u8::MAX - 2;
+
 /// The digest of any segment with data. It shares no bit with a source's number, or its names would be those of a
 /// FIN's places.
 pub const HAS_DATA: u64 = 1 << 63;
@@ -47,6 +50,25 @@ pub fn is_copy(
     }
     sightings.look_up(name, now, |_| true);
     false
+}
+
+/// Notes a packet from the client of `ends`, and says whether it counts towards a rate. A flood's packets look like
+/// copies, so this goes by place alone: one source counts for a direction, until that has been silent there for a skew.
+#[inline]
+pub fn is_of_first_source(
+    (sightings, names): (&mut Sightings, &Memories),
+    ends: &Endpoints,
+    (now, source): (Time, u32),
+) -> bool {
+    let name =
+        names.hashed(&Endpoints { proto: DIRECTION, ..*ends }).with(u64::from(ends.proto) << 32, 0);
+    let place = name.with(u64::from(source) + 1, 0);
+    let is_first = sightings.look_up(place, now, |age| age.is_some()).is_some();
+    let is_free = sightings.look_up(name, now, |age| is_first || age.is_none()).is_none();
+    if is_free && !is_first {
+        sightings.look_up(place, now, |_| true);
+    }
+    is_first || is_free
 }
 
 #[test]

@@ -44,6 +44,8 @@ pub struct Turns<'a> {
     /// As [`History::keep_in_use`](crate::history::History::keep_in_use).
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
     pub is_copy: &'a mut IsCopy<'a>,
+    /// As [`seen_twice::is_of_first_source`](crate::seen_twice::is_of_first_source).
+    pub is_of_first_source: &'a mut dyn FnMut(&Endpoints, Stamp) -> bool,
     /// The flows that have had their first reply so far.
     pub replies: u64,
 }
@@ -351,6 +353,13 @@ impl Turns<'_> {
             flow.serial = serial(arrival.time, (old.deadline > arrival.time).then_some(old.serial));
             self.counts.flows_started += 1;
             self.counts.one_way_flows += 1;
+            // Or another tap's copy of this packet would be its first repeat.
+            if self.config.wants(EventKind::TryRepeated) {
+                (self.is_of_first_source)(
+                    &Ends(&ends()).endpoints(sender(arrival)),
+                    arrival.stamp(),
+                );
+            }
         }
         (flow.state, flow.deadline) = (step.state, step.deadline);
         if step.has(effect::SKIPS_HALF) {
@@ -438,6 +447,11 @@ impl Turns<'_> {
             }
             let (moment, endpoints) =
                 (Moment::of_packet(arrival.stamp()), Ends(ends).endpoints(client));
+            if data.kind() == EventKind::TryRepeated
+                && !(self.is_of_first_source)(&endpoints, arrival.stamp())
+            {
+                return;
+            }
             (self.emit)(&mut Event {
                 moment,
                 endpoints,

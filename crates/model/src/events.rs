@@ -79,6 +79,7 @@ declare_events! {
         name: &'a [u8],
         registered_domain: &'a [u8],
         cut_bytes: u16 = "those that a snap length has taken, if it cut the name",
+        recursive: bool = "if it asks for recursion",
     }
     DnsAnswered "dns_answered" "a DNS response reports no error" {
         name: &'a [u8] = "or `\"\"`",
@@ -139,7 +140,9 @@ declare_events! {
         user: &'a [u8] = "or `\"\"`",
         withdrawn: bool = "if it comes again, since the server could not judge that request",
     }
-    AnswerDue "answer_due" "1 s after each `dns_query` or `community_sent`, and 2 s after each `login_put_off`, whatever has come since" {}
+    AnswerDue "answer_due" "1 s after each `dns_query` or `community_sent`, and 2 s after each `login_put_off`, whatever has come since" {
+        after_loss: bool = "if any tap may have lost frames, of any hosts, in the last 30 s",
+    }
     LoginUnpaired "login_unpaired" "after a gap, a reply accepts credentials unless it is another command's. `login_succeeded` follows once that is ruled out." {
         service: ServiceId,
         user: &'a [u8] = "or `\"\"`",
@@ -201,6 +204,12 @@ declare_events! {
         from_client: bool,
         length: u32 = "of the payload",
         answered: bool = "if both sides have sent",
+    }
+    AnswerWithheld "answer_withheld" "an `answer_due` is withheld because the answer may be lost" {}
+    DnsReferred "dns_referred" "each name that a DNS response leads on to: an alias's target, or a referral's server" {
+        name: &'a [u8] = "that was asked for",
+        target: &'a [u8],
+        recursive: bool,
     }
 }
 

@@ -4,12 +4,13 @@ use crate::{EventKind, Limits, Packet};
 
 /// Each event on the left needs all on the right. The history of a pair judges a group of events
 /// together, and copies of bytes are compared only where a login could hide in them.
-const NEEDED_WITH: [(&[EventKind], &[EventKind]); 4] = {
+const NEEDED_WITH: [(&[EventKind], &[EventKind]); 5] = {
     use EventKind::*;
     let contacts = &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed];
     [
         (contacts, contacts),
         (&[TryRepeated], contacts),
+        (&[AnswerWithheld], &[AnswerDue]),
         (contacts, &[GroupAnswered, NoticeSent]),
         (
             &[LoginFailed, LoginSucceeded, OverlapConflict, StreamAnomaly],

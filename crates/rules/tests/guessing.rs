@@ -782,3 +782,32 @@ fn known_issue_guessing_from_a_subnet_over_hours_is_missed() {
     }
     assert!(!logins.rules().is_empty(), "it keeps under every threshold");
 }
+
+#[test]
+fn a_break_in_blocks_and_dates_a_client_only_by_its_own_proved_guesses() {
+    let (client, stranger) = (host(1), host(999));
+    for (own, forged, blockable) in
+        [(0, 0, "false"), (2, 0, "false"), (2, 12, "false"), (12, 0, "true")]
+    {
+        let mut logins = Logins::new();
+        for server in [host(7), SERVER] {
+            (1..=12).for_each(|nth| logins.send(LoginFailed, (stranger, server), "boss", nth));
+        }
+        logins.run.wait(100 * SECOND);
+        for nth in 0..forged {
+            let (user, password) = (Value::Text(b"boss"), Value::Number(200 + nth));
+            let fields = [("user", user), ("password", password), ("spoofable", Value::Number(1))];
+            logins.run.send(with_fields(event(LoginFailed, client, SERVER, 143), &fields));
+        }
+        (0..own).for_each(|nth| logins.send(LoginFailed, (client, SERVER), "boss", 100 + nth));
+        logins.run.wait(SECOND);
+        logins.send(LoginSucceeded, (client, SERVER), "boss", 77);
+        let alert = logins.run.alerts.iter().find(|it| it.rule == "guess_succeeded").unwrap();
+        let began = if own > 0 { "2027-01-15T08:01:40" } else { "2027-01-15T08:01:41" };
+        assert_eq!(
+            [alert.shows("spoofable"), alert.shows("blockable")],
+            [Some("false"), Some(blockable)]
+        );
+        assert!(alert.shows("first_seen").unwrap().starts_with(began), "{alert:?}");
+    }
+}

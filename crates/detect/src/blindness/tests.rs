@@ -69,7 +69,7 @@ fn a_loss_excuses_only_the_tries_that_it_can_explain() {
 #[test]
 fn a_refusal_whose_request_was_lost_after_the_handshake_is_no_new_guess() {
     use seine_flow::Service::{Ftp, Ssh, Vnc};
-    let counts = |service: seine_flow::Service, user, seconds: Time| {
+    let counts = |service: seine_flow::Service, user, (began, seconds): (u32, Time)| {
         let loss = Loss { source: Some(0), spot: BlindSpot::of_all(0..9 * SECOND) };
         let refusal = EventData::LoginFailed {
             service: service.into(),
@@ -80,12 +80,18 @@ fn a_refusal_whose_request_was_lost_after_the_handshake_is_no_new_guess() {
             reply_seq: 1,
             reply_mark: 0,
         };
-        let event = Event { is_unasked: true, ..timeout(refusal, 9, (seconds * SECOND, 1)) };
+        let event = Event {
+            is_unasked: true,
+            flow_serial: began * 1_000,
+            ..timeout(refusal, 9, (seconds * SECOND, 1))
+        };
         passes(&mut with(&[loss], &two_sources()), &event)
     };
-    assert!(!counts(Ftp, b"", 1));
-    assert!(counts(Ftp, b"ann", 1) && counts(Ftp, b"", 20));
-    assert!(counts(Ssh, b"", 1) && counts(Vnc, b"", 1));
+    assert!(
+        !counts(Ftp, b"", (1, 1)) && !counts(Ftp, b"ann", (1, 1)) && !counts(Ftp, b"", (1, 200))
+    );
+    assert!(counts(Ftp, b"", (20, 20)));
+    assert!(counts(Ssh, b"", (1, 1)) && counts(Vnc, b"", (1, 1)));
 }
 
 #[test]

@@ -147,3 +147,29 @@ fn a_stranger_s_segments_make_no_host_a_beacon_or_a_mail_server() {
         assert_eq!(scene.named(), [format!("spam_bot {ours}")]);
     });
 }
+
+#[test]
+fn a_packet_that_several_taps_show_counts_once() {
+    in_each_family(|scene, ours, theirs| {
+        let named = |count: u32, frames: &dyn Fn(u32) -> Vec<Vec<u8>>| {
+            let mut scene = scene.clone();
+            for nth in 0..count {
+                frames(nth).into_iter().for_each(|it| _ = scene.at(nth * 9_000 / count, it));
+            }
+            scene.named_on(&["a", "b", "c"].map(|name| (name, &(|_, _: &[u8]| true) as _)), None)
+        };
+        let stream = |_| vec![udp((ours, 4_000), (theirs, 80), b"xx")];
+        let tries = |nth| vec![udp((ours, 2_000 + nth as u16), (theirs, 80), b"xx")];
+        let (asker, service) = ((theirs, 80), (ours, 123));
+        let answers =
+            |_| vec![udp(asker, service, &[0xff; 8]), udp(service, asker, &[0xff; 1_000])];
+        for (rule, too_few, frames) in [
+            ("flood_source", 9_000, &stream as &dyn Fn(u32) -> _),
+            ("flood_source", 1_900, &tries),
+            ("amplifier", 190, &answers),
+        ] {
+            assert_eq!(named(too_few, frames), NOBODY);
+            assert_eq!(named(too_few * 3 / 2, frames), [format!("{rule} {ours}")]);
+        }
+    });
+}

@@ -36,7 +36,10 @@ impl Turns<'_> {
         self.age(flow, turn, step);
         self.step_on(flow, arrival, step);
         // A flood repeats one datagram, so this cannot leave out what passes for a copy.
-        if readers.measures(&packet) && arrival.seen_bytes.is_none() {
+        if readers.measures(&packet)
+            && arrival.seen_bytes.is_none()
+            && (self.is_of_first_source)(&Ends(&ends).endpoints(sender(arrival)), arrival.stamp())
+        {
             self.measure(flow, arrival, &packet);
         }
         if !is_copy & step.has(effect::READS) {

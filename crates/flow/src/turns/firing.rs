@@ -25,7 +25,8 @@ impl Turns<'_> {
         let (key, moment) = (Ends(ends), Moment { time: *time, cause });
         // A client does not escape its verdict by ending the flow.
         if !purpose.needs_flow() {
-            let (endpoints, data) = (key.endpoints(sender), EventData::AnswerDue {});
+            let (endpoints, data) =
+                (key.endpoints(sender), EventData::AnswerDue { after_loss: false });
             return (self.emit)(&mut Event {
                 moment,
                 endpoints,

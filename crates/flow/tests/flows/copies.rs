@@ -49,10 +49,7 @@ fn seen_twice(talk: &Talk, delay_us: u64, shift: u32) -> Talk {
 }
 
 fn check(shift: u32) {
-    // These count packets, and a flood's are as like each other as copies are.
-    let of_each_copy = [Packet, TryRepeated, ServiceDatagram];
-    let kinds =
-        Vec::from_iter(EventKind::ALL.iter().copied().filter(|it| !of_each_copy.contains(it)));
+    let kinds = Vec::from_iter(EventKind::ALL.iter().copied().filter(|it| *it != Packet));
     let config: Config = searching("evil", 9999, &kinds);
     let counts = |it: &Seen| it.kind != ContactMissed || !it.marks.contains(&"repeated");
     let said = |talk: &Talk| {

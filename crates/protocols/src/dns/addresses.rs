@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use seine_model::{Addr, EventData};
 
-use super::ANSWER_COUNT;
 use super::message::{Question, after_name, number_at};
+use super::{ANSWER_COUNT, is_recursive};
 use crate::FILLER;
 use crate::protocol::{Emit, Finding};
 use crate::thinning::Kept;
@@ -18,15 +18,21 @@ const AAAA: u16 = 28;
 /// Thinning omits the type of an address, since its length tells.
 const OMITTED: u16 = u16::from_be_bytes([FILLER; _]);
 
-struct Record {
+pub(super) struct Record {
     name: Range<usize>,
-    data: Range<usize>,
+    pub kind: u16,
+    pub data: Range<usize>,
     is_address: bool,
 }
 
-fn records(message: &[u8], question: &Question) -> impl Iterator<Item = Record> {
+/// Those after the question, as many as the header counts at this place.
+pub(super) fn records(
+    message: &[u8],
+    question: &Question,
+    count_at: usize,
+) -> impl Iterator<Item = Record> {
     const TYPE_AND_CLASS_BYTES: usize = 4;
-    let count = number_at(message, ANSWER_COUNT.start).filter(|_| number_at(message, 4) == Some(1));
+    let count = number_at(message, count_at).filter(|_| number_at(message, 4) == Some(1));
     let mut at = question.name_end + TYPE_AND_CLASS_BYTES;
     (0..count.unwrap_or(0).min(MAX_RECORDS)).map_while(move |_| {
         let name = at..after_name(message, at)?;
@@ -34,12 +40,14 @@ fn records(message: &[u8], question: &Question) -> impl Iterator<Item = Record> 
         let data = name.end + 10..name.end + 10 + usize::from(len);
         let is_address = matches!((kind, len), (A | OMITTED, 4) | (AAAA | OMITTED, 16));
         at = data.end;
-        (at <= message.len()).then_some(Record { name, data, is_address })
+        (at <= message.len()).then_some(Record { name, kind, data, is_address })
     })
 }
 
 fn addresses<'a>(message: &'a [u8], question: &Question) -> impl Iterator<Item = &'a [u8]> {
-    records(message, question).filter(|it| it.is_address).map(|it| &message[it.data])
+    records(message, question, ANSWER_COUNT.start)
+        .filter(|it| it.is_address)
+        .map(|it| &message[it.data])
 }
 
 fn address(bytes: &[u8]) -> Addr {
@@ -51,7 +59,7 @@ fn address(bytes: &[u8]) -> Addr {
 
 #[inline(never)]
 pub(super) fn read(message: &[u8], (question, name): (&Question, &[u8]), emit: Emit) {
-    let recursive = message[2] & 1 != 0;
+    let recursive = is_recursive(message);
     for address in addresses(message, question).map(address) {
         let data = EventData::DnsResolved { name, address: &address, recursive };
         emit(Finding { data, from_client: false });
@@ -60,7 +68,7 @@ pub(super) fn read(message: &[u8], (question, name): (&Question, &[u8]), emit: E
 
 #[inline(never)]
 pub(super) fn keep(message: &[u8], question: &Question, kept: &mut Kept) {
-    for Record { name, data, is_address } in records(message, question) {
+    for Record { name, data, is_address, .. } in records(message, question, ANSWER_COUNT.start) {
         // Filler reads as a pointer.
         if message[name.start] < 64 {
             kept.add(name.clone());

@@ -15,16 +15,25 @@ pub(super) fn number_at(message: &[u8], at: usize) -> Option<u16> {
     message.get(at..)?.first_chunk().copied().map(u16::from_be_bytes)
 }
 
-/// Visits the place and length of each label of the first question. With a byte each, they fit in [`MAX_NAME_BYTES`].
+/// Where the name of the first question begins.
 #[inline(always)]
-pub(super) fn walk_question(
+pub(super) fn first_question(message: &[u8]) -> Option<usize> {
+    (number_at(message, 4)? != 0).then_some(HEADER_BYTES)
+}
+
+#[inline(always)]
+pub(super) fn walk_question(message: &[u8], visit: impl FnMut(usize, usize)) -> Option<Question> {
+    walk_name(message, first_question(message)?, visit)
+}
+
+/// Visits the place and length of each label of a name. With a byte each, they fit in [`MAX_NAME_BYTES`].
+#[inline(always)]
+pub(super) fn walk_name(
     message: &[u8],
+    mut at: usize,
     mut visit: impl FnMut(usize, usize),
 ) -> Option<Question> {
-    if number_at(message, 4)? == 0 {
-        return None;
-    }
-    let (mut at, mut name_bytes, mut labels, mut pointers, mut end) = (HEADER_BYTES, 0, 0, 0, None);
+    let (mut name_bytes, mut labels, mut pointers, mut end) = (0, 0, 0, None);
     loop {
         match usize::from(*message.get(at)?) {
             0 => {

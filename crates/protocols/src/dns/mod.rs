@@ -3,6 +3,7 @@
 mod addresses;
 mod message;
 mod name;
+mod referrals;
 
 use seine_model::{EventData, EventKind, EventSet, Packet};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,11 @@ fn is_empty(message: &[u8]) -> bool {
         && number_at(message, ANSWER_COUNT.start) == Some(0)
 }
 
+/// Whether its query asked for recursion.
+fn is_recursive(message: &[u8]) -> bool {
+    message[2] & 1 != 0
+}
+
 /// Whether the header is a stub resolver's: recursion is desired, and there is one question.
 #[inline]
 fn has_usual_query_header(message: &[u8]) -> bool {
@@ -94,7 +100,9 @@ fn is_answer([from, to]: [u16; 2], message: &[u8]) -> Option<bool> {
 #[inline]
 fn is_look_up(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) -> bool {
     kind(payload).is_some_and(|kind| {
-        (wanted.has(kind) || reads_addresses(Some(kind), wanted))
+        (wanted.has(kind)
+            || reads_addresses(Some(kind), wanted)
+            || reads_referrals(Some(kind), wanted))
             && match kind {
                 EventKind::DnsQuery if to_port => true,
                 EventKind::DnsQuery => {
@@ -108,6 +116,11 @@ fn is_look_up(Datagram { payload, from_port, to_port, wanted, .. }: Datagram) ->
 #[inline(always)]
 fn reads_addresses(kind: Option<EventKind>, wanted: EventSet) -> bool {
     wanted.has(EventKind::DnsResolved) && kind == Some(EventKind::DnsAnswered)
+}
+
+#[inline(always)]
+fn reads_referrals(kind: Option<EventKind>, wanted: EventSet) -> bool {
+    wanted.has(EventKind::DnsReferred) && kind.is_some_and(|it| it != EventKind::DnsQuery)
 }
 
 /// A length, a usual header with no records but perhaps an OPT, and the length of a label.
@@ -129,6 +142,9 @@ fn read(message: &[u8], wanted: EventSet, emit: Emit) {
     let mut name = Name::new();
     let (question, name) = name.read(message).unzip();
     let name = name.unwrap_or_default();
+    if let Some(question) = question.as_ref().filter(|_| reads_referrals(kind, wanted)) {
+        referrals::read(message, (question, name), emit);
+    }
     if kind == Some(EventKind::DnsAnswered) {
         let empty = is_empty(message);
         let registered_domain =
@@ -145,7 +161,15 @@ fn read(message: &[u8], wanted: EventSet, emit: Emit) {
     let data = match question {
         Some(question) if is_query => {
             let query_type = number_at(message, question.name_end).unwrap_or(0);
-            EventData::DnsQuery { query_type, domain, name, registered_domain, cut_bytes: 0 }
+            let (cut_bytes, recursive) = (0, is_recursive(message));
+            EventData::DnsQuery {
+                query_type,
+                domain,
+                name,
+                registered_domain,
+                cut_bytes,
+                recursive,
+            }
         }
         None if is_query => return,
         _ => EventData::Nxdomain { domain, name, registered_domain },
@@ -188,6 +212,7 @@ fn read_datagram(packet: &Packet, wanted: EventSet, emit: Emit) {
             name,
             registered_domain: b"",
             cut_bytes,
+            recursive: is_recursive(packet.payload),
         };
         return emit(Finding { data, from_client: true });
     }
@@ -211,6 +236,9 @@ fn keep(message: &[u8], wanted: EventSet, kept: &mut Kept) {
             kept.add(HEADER_BYTES..name_end + type_and_class_bytes);
             if has_addresses {
                 addresses::keep(message, &question, kept);
+            }
+            if reads_referrals(kind, wanted) {
+                referrals::keep(message, &question, kept);
             }
         }
         _ => kept.all(),
@@ -237,6 +265,7 @@ impl Dns {
             EventKind::DnsQuery,
             EventKind::DnsAnswered,
             EventKind::DnsResolved,
+            EventKind::DnsReferred,
             EventKind::UdpMessage,
         ],
         tcp: Some(Tcp { ports: PORTS, probe: probe_stream, ..Tcp::DEFAULT }),
@@ -268,7 +297,10 @@ impl Protocol for Dns {
             let mut part = take(&mut bytes, &mut stream.left);
             stream.hold(&mut part, MAX_HELD_BYTES);
             let so_far = kind_by_header(&stream.held[2..]);
-            if so_far == Some(EventKind::Nxdomain) || reads_addresses(so_far, context.wanted) {
+            if so_far == Some(EventKind::Nxdomain)
+                || reads_addresses(so_far, context.wanted)
+                || reads_referrals(so_far, context.wanted)
+            {
                 stream.hold(&mut part, MAX_HELD_RESPONSE_BYTES);
             }
             if stream.left == 0 {

@@ -1,6 +1,6 @@
 //! A name as rules see it, and the domains that it lies in.
 
-use super::message::{MAX_NAME_BYTES, Question, walk_question};
+use super::message::{MAX_NAME_BYTES, Question, first_question, walk_name};
 
 const REVERSE_ZONES: [&[u8]; 2] = [b"in-addr.arpa", b"ip6.arpa"];
 
@@ -23,8 +23,13 @@ impl Name {
     /// Reads a message's first question.
     #[inline(always)]
     pub(super) fn read(&mut self, message: &[u8]) -> Option<(Question, &[u8])> {
+        self.read_at(message, first_question(message)?)
+    }
+
+    #[inline(always)]
+    pub(super) fn read_at(&mut self, message: &[u8], start: usize) -> Option<(Question, &[u8])> {
         let mut len = 0;
-        let question = walk_question(message, |at, label_bytes| {
+        let question = walk_name(message, start, |at, label_bytes| {
             let place = &mut self.bytes[len..];
             match message[at..].first_chunk::<BLOCK_BYTES>() {
                 Some(block) if label_bytes <= BLOCK_BYTES => {
@@ -45,7 +50,7 @@ impl Name {
         let dotted = if specials == question.labels {
             &self.bytes[..len]
         } else {
-            escape(message, &mut self.escaped)
+            escape(message, start, &mut self.escaped)
         };
         Some((question, &dotted[..dotted.len().saturating_sub(1)]))
     }
@@ -53,8 +58,8 @@ impl Name {
 
 /// As in a zone file (RFC 1035, 5.1), so that every dot left is a boundary.
 #[cold]
-fn escape<'a>(message: &[u8], escaped: &'a mut Vec<u8>) -> &'a [u8] {
-    walk_question(message, |at, label_bytes| {
+fn escape<'a>(message: &[u8], start: usize, escaped: &'a mut Vec<u8>) -> &'a [u8] {
+    walk_name(message, start, |at, label_bytes| {
         for &byte in &message[at..][..label_bytes] {
             match byte {
                 b'.' => escaped.extend(br"\046"),

@@ -130,7 +130,7 @@ impl Run {
                 endpoints,
                 flow_serial,
                 is_unasked: false,
-                data: EventData::AnswerDue {},
+                data: EventData::AnswerDue { after_loss: false },
             };
             self.due.insert((self.now + patience, self.sent), due);
         }
