@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use seine_history::{Coverage, Origin};
+use seine_history::{Coverage, Timeline};
+use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::file::Reader;
 use crate::names::{FLOWS, Name, Pending};
+use crate::note::{Note, WITNESSES, latest_before};
 use crate::objects::Objects;
 
 pub(crate) const LOG: &str = "log";
-const FORMAT: u32 = 1;
+/// Format 1 has one timeline for each origin.
+const FORMAT: u32 = 2;
 /// The others are there for a slow reader, and in case the newest is damaged.
 const KEPT_ENTRIES: usize = 8;
-/// With no log at all, so many files are asked what the archive covers.
-const WITNESSES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -33,7 +33,8 @@ pub(crate) struct State {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cluster {
-    pub origin: Origin,
+    #[serde(flatten)]
+    pub timeline: Timeline,
     pub coverage: Coverage,
     /// No earlier one has records of it.
     pub first_file: u64,
@@ -47,7 +48,7 @@ pub(crate) struct Change {
     pub file: Name,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     /// From 1. An empty log has 0.
     pub number: u64,
@@ -62,16 +63,32 @@ struct Stored<E> {
 }
 
 impl State {
-    pub fn coverage(&self, origin: Origin) -> Coverage {
-        let known = self.clusters.iter().find(|cluster| cluster.origin == origin);
-        known.map(|cluster| cluster.coverage.clone()).unwrap_or_default()
+    /// Among its clusters.
+    pub fn place_of(&self, timeline: &Timeline) -> Option<usize> {
+        self.clusters.iter().position(|it| it.timeline.is_kin(timeline))
     }
 
-    pub fn set_coverage(&mut self, origin: Origin, coverage: Coverage) {
-        match self.clusters.iter_mut().find(|cluster| cluster.origin == origin) {
-            Some(cluster) => cluster.coverage = coverage,
-            None => self.clusters.push(Cluster { origin, coverage, first_file: self.next_file }),
+    pub fn coverage(&self, timeline: &Timeline) -> Coverage {
+        self.place_of(timeline).map(|at| self.clusters[at].coverage.clone()).unwrap_or_default()
+    }
+
+    /// One that is new has no records before `first_file`.
+    pub fn cluster(&mut self, timeline: &Timeline, first_file: u64) -> &mut Cluster {
+        let at = self.place_of(timeline).unwrap_or_else(|| {
+            let (timeline, coverage) = (timeline.clone(), Coverage::default());
+            self.clusters.push(Cluster { timeline, coverage, first_file });
+            self.clusters.len() - 1
+        });
+        let cluster = &mut self.clusters[at];
+        if timeline.goes_on_from(&cluster.timeline) {
+            cluster.timeline = timeline.clone();
         }
+        cluster
+    }
+
+    /// No record was due later.
+    pub fn furthest(&self) -> Time {
+        self.clusters.iter().map(|it| it.coverage.furthest()).max().unwrap_or(0)
     }
 
     pub fn add_file(&mut self, file: &Name) {
@@ -80,11 +97,9 @@ impl State {
     }
 
     /// Takes in what a file's writer knew.
-    fn learn(&mut self, clusters: Vec<Cluster>) {
-        for Cluster { origin, coverage: later, .. } in clusters {
-            let mut known = self.coverage(origin);
-            known.learn(later);
-            self.set_coverage(origin, known);
+    pub fn learn(&mut self, clusters: Vec<Cluster>) {
+        for Cluster { timeline, coverage, first_file } in clusters {
+            self.cluster(&timeline, first_file).coverage.learn(coverage);
         }
     }
 }
@@ -129,7 +144,7 @@ impl Log {
             .map_err(damaged)?
             .format
         {
-            FORMAT => Ok(serde_json::from_slice::<Stored<_>>(&bytes).map_err(damaged)?.entry),
+            1..=FORMAT => Ok(serde_json::from_slice::<Stored<_>>(&bytes).map_err(damaged)?.entry),
             format => Err(Error::Newer { file, format }),
         }
     }
@@ -140,38 +155,56 @@ impl Log {
     }
 
     fn newest_of(&self, numbers: &[u64]) -> Result<Entry, Error> {
-        let number = numbers.last().copied().unwrap_or(0);
-        if let Some(known) = self.finished.as_ref().filter(|it| it.number == number) {
-            return Ok(known.clone());
-        }
+        let (number, mut known) = (numbers.last().copied().unwrap_or(0), None);
         for &earlier in numbers.iter().rev() {
             match self.read(earlier) {
-                Ok(entry) if earlier == number => return Ok(entry),
-                Ok(entry) => return self.rebuild(number, Some(entry.state)),
+                Ok(entry) if earlier == number && !self.has_later_files(&entry.state)? => {
+                    return Ok(entry);
+                }
+                Ok(entry) => {
+                    known = Some(entry.state);
+                    break;
+                }
                 Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
                 // The log has gone on since it was listed.
                 Err(Error::Missing(_)) if self.numbers()? != numbers => return self.newest(),
                 Err(error) => return Err(error),
             }
         }
-        let rebuilt = self.rebuild(number, None)?;
-        // Those files may be the first commits of another archiver.
+        if self.numbers()? != numbers {
+            return self.newest();
+        }
+        let rebuilt = self.rebuild(number, known)?;
+        // Those files may be another archiver's next commits.
         if self.numbers()? == numbers { Ok(rebuilt) } else { self.newest() }
+    }
+
+    /// Then later entries have been made. If those are lost, their numbers of files must not be used again.
+    fn has_later_files(&self, state: &State) -> Result<bool, Error> {
+        let day = state.days.keys().next_back().map_or("0", String::as_str);
+        // A later file that has been merged sorts before the next number.
+        let has_followed =
+            self.finished.as_ref().is_some_and(|it| it.state.next_file <= state.next_file);
+        let from = if has_followed { state.next_file } else { 0 };
+        let files = Name::list_from(&self.objects, FLOWS, day, from)?;
+        Ok(files.iter().any(|file| file.last >= state.next_file))
     }
 
     /// The state of a lost entry, from an earlier one and the notes of the files since.
     fn rebuild(&self, number: u64, earlier: Option<State>) -> Result<Entry, Error> {
         let files = Name::list(&self.objects, FLOWS, "")?;
         let first_file = files.first().map_or(0, |file| file.first);
+        let is_all_lost = earlier.is_none();
         let mut state = earlier.unwrap_or(State { first_file, ..State::default() });
         let later = Vec::from_iter(files.iter().filter(|file| file.last >= state.next_file));
         for file in &later[later.len().saturating_sub(WITNESSES)..] {
-            match Reader::open(&self.objects, vec![file.key()], file.bytes).and_then(|it| it.note())
-            {
-                Ok(clusters) => state.learn(clusters),
-                Err(error @ Error::Damaged { .. }) => tracing::warn!("{error}"),
-                Err(error) => return Err(error),
-            }
+            state.learn(Note::of(&self.objects, file)?.unwrap_or_default().clusters);
+        }
+        // The notes are older than the deletion of the first files.
+        if is_all_lost && first_file > 0 {
+            let latest = latest_before(&self.objects, &state, &files)?;
+            let theirs = state.clusters.iter_mut().filter(|it| it.first_file < first_file);
+            theirs.for_each(|it| it.coverage.forget_before(latest));
         }
         later.into_iter().for_each(|file| state.add_file(file));
         state.merges += 1;
@@ -182,7 +215,7 @@ impl Log {
     pub fn finish_newest(&mut self) -> Result<Entry, Error> {
         let numbers = self.numbers()?;
         let entry = self.newest_of(&numbers)?;
-        if self.finished.as_ref().is_none_or(|it| it.number != entry.number) {
+        if self.finished.as_ref() != Some(&entry) {
             if let Some(Change { parts, pending, file }) = &entry.change {
                 // In this order, no search of the folder finds a record twice.
                 for part in parts {
@@ -199,13 +232,19 @@ impl Log {
     }
 
     /// Tries to make it the entry after `base`. Only the newest entry tells whether that has counted:
-    /// a writer that stood still may fill a number that has been used and deleted since.
+    /// a writer that stood still may fill a number that has been used and deleted since. Unless it
+    /// fails, that number is taken, so this entry cannot land later.
     pub fn offer(&self, base: u64, state: State, change: Option<Change>) -> Result<(), Error> {
         let entry = Entry { number: base + 1, state, change };
         let json = serde_json::to_vec(&Stored { format: FORMAT, entry });
         let rest = &json.expect("our own types serialise")[1..];
         let bytes = [checksum(rest).as_bytes(), rest].concat();
-        self.objects.create(&key(base + 1), bytes.into()).map(drop)
+        match self.objects.create(&key(base + 1), bytes.into())?
+            || self.numbers()?.last() > Some(&base)
+        {
+            true => Ok(()),
+            false => Err(self.objects.failure(&key(base + 1), "its write met another")),
+        }
     }
 
     /// Some servers take a conditional write for a plain one, and then nothing would be stored once.

@@ -61,16 +61,31 @@ impl Name {
         Ok(found.iter().filter_map(|(key, bytes)| Self::read(key, *bytes)).collect())
     }
 
+    /// Those of a day, from a number on, and all of later days.
+    pub fn list_from(
+        objects: &Objects,
+        folder: &str,
+        day: &str,
+        number: u64,
+    ) -> Result<Vec<Self>, Error> {
+        // After the folder's own name, SeaweedFS would leave all of it out.
+        Self::list(objects, folder, &format!("{folder}/{day}/{number:010}"))
+    }
+
     /// All its packets are in this.
     pub fn span(&self) -> Range<Time> {
         let [start, end] = [self.earliest, self.latest.saturating_add(1)];
         start.saturating_mul(SECOND)..end.saturating_mul(SECOND)
     }
 
+    /// Numbers alone do not prove it, since 0.7.0 used some twice after it had lost entries of its log.
     pub fn is_part_of(&self, other: &Self) -> bool {
         other.first <= self.first
             && self.last <= other.last
             && (self.first, self.last) != (other.first, other.last)
+            && other.earliest <= self.earliest
+            && self.latest <= other.latest
+            && self.stored <= other.stored
     }
 }
 

@@ -1,9 +1,11 @@
 //! A folder or a bucket, behind a few blocking calls.
 
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 use std::{fmt, fs, io};
 
@@ -13,7 +15,7 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::Runtime;
 
 use crate::Error;
@@ -29,6 +31,12 @@ const CREDENTIALS: [Key; 5] = [
 ];
 /// Callers try again anyway, and meanwhile can say what is wrong.
 const RETRIES: usize = 3;
+/// The client gives a whole request so long, which is too short for a large body on a slow link.
+const USUAL_PATIENCE: Duration = Duration::from_secs(30);
+const LARGE_BYTES: u64 = 64 << 10;
+/// A large body gets a second for so many bytes, and twice that after each that ran out of time.
+const SLOW_BYTES_PER_SECOND: u64 = 64 << 10;
+const MOST_DOUBLINGS: u32 = 6;
 
 /// Where an archive is.
 #[derive(Clone, PartialEq, Eq)]
@@ -84,11 +92,18 @@ impl fmt::Debug for Place {
 pub(crate) struct Objects {
     pub place: Place,
     store: Store,
-    /// A folder needs none: its calls run on the caller's thread.
-    runtime: Option<Arc<Runtime>>,
+    /// A folder's calls run on the caller's thread.
+    remote: Option<Arc<Remote>>,
     /// It runs before and after each call, and may fail it.
     #[cfg(test)]
     pub fault: Option<Arc<crate::tests::Fault>>,
+}
+
+struct Remote {
+    runtime: Runtime,
+    /// The same bucket, with no limit on a request's time.
+    patient: Store,
+    doublings: AtomicU32,
 }
 
 impl Objects {
@@ -97,18 +112,18 @@ impl Objects {
             Place::Folder(path) => open_folder(path).map(|store| (store, None)),
             Place::Bucket { name, prefix, settings } => open_bucket(name, prefix, settings),
         };
-        let (store, runtime) = opened.map_err(|why| Error::storage(place.to_string(), &*why))?;
+        let (store, remote) = opened.map_err(|why| Error::storage(place.to_string(), &*why))?;
         Ok(Self {
             place: place.clone(),
             store,
-            runtime,
+            remote,
             #[cfg(test)]
             fault: None,
         })
     }
 
     pub fn is_remote(&self) -> bool {
-        self.runtime.is_some()
+        self.remote.is_some()
     }
 
     /// As a person would look for it.
@@ -124,8 +139,8 @@ impl Objects {
         let path = Path::from(key);
         #[cfg(test)]
         self.fault.iter().try_for_each(|fault| fault())?;
-        let done = match &self.runtime {
-            Some(runtime) => runtime.block_on(call(&path)),
+        let done = match &self.remote {
+            Some(remote) => remote.runtime.block_on(call(&path)),
             None => futures_executor::block_on(call(&path)),
         };
         #[cfg(test)]
@@ -136,39 +151,104 @@ impl Objects {
         })
     }
 
+    /// A call that moves so many bytes.
+    fn transfer<T>(
+        &self,
+        key: &str,
+        bytes: u64,
+        call: impl AsyncFnOnce(&Store, &Path) -> object_store::Result<T>,
+    ) -> Result<T, Error> {
+        let Some(remote) = self.remote.as_ref().filter(|_| bytes >= LARGE_BYTES) else {
+            return self.call(key, async |path| call(&self.store, path).await);
+        };
+        let doublings = remote.doublings.load(Ordering::Relaxed);
+        let patience =
+            USUAL_PATIENCE + Duration::from_secs((bytes << doublings) / SLOW_BYTES_PER_SECOND);
+        let timed = async |path: &Path| {
+            tokio::time::timeout(patience, call(&remote.patient, path)).await.ok().transpose()
+        };
+        self.call(key, timed)?.ok_or_else(|| {
+            remote.doublings.store(MOST_DOUBLINGS.min(doublings + 1), Ordering::Relaxed);
+            self.failure(key, format!("{bytes} bytes took over {} s", patience.as_secs()))
+        })
+    }
+
+    pub fn failure(&self, key: &str, why: impl Into<String>) -> Error {
+        Error::Storage { file: self.shown(key), why: why.into() }
+    }
+
     pub fn get(&self, key: &str) -> Result<Bytes, Error> {
         self.call(key, async |path| self.store.get(path).await?.bytes().await)
     }
 
     pub fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, Error> {
-        self.call(key, async |path| self.store.get_range(path, range).await)
+        let bytes = range.end - range.start;
+        self.transfer(key, bytes, async |store, path| store.get_range(path, range).await)
     }
 
-    /// It is whole and durable or not there at all. Returns false if the key was taken.
+    /// It is whole and durable or not there at all. False does not prove that the key is taken: a bucket
+    /// answers the same if the request meets another, and that one may fail or land later.
     pub fn create(&self, key: &str, bytes: Bytes) -> Result<bool, Error> {
-        self.call(key, async |path| {
-            match self.store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
+        self.transfer(key, bytes.len() as u64, async |store, path| {
+            match store.put_opts(path, bytes.into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
                 put => put.map(|_| true),
             }
         })
     }
 
-    /// Does nothing if `from` is gone, as after an earlier call.
+    /// For a key that nobody writes other bytes to. It has been seen there when this returns.
+    pub fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
+        let size = bytes.len() as u64;
+        self.transfer(key, size, async |store, path| store.put(path, bytes.into()).await)?;
+        self.check_arrival(key, size)
+    }
+
+    fn check_arrival(&self, key: &str, size: u64) -> Result<(), Error> {
+        match self.size(key)? == Some(size) {
+            true => Ok(()),
+            false => Err(self.failure(key, "its write was confirmed, but it is not there")),
+        }
+    }
+
+    /// Does nothing if `from` is gone, as after an earlier call. It goes only once `to` has been seen.
     pub fn rename(&self, from: &str, to: &str) -> Result<(), Error> {
-        let renamed = self.call(from, async |from| self.store.rename(from, &to.into()).await);
+        let Some(size) = self.size(from)? else { return Ok(()) };
+        let renamed = match self.is_remote() {
+            // A copy can fail after its "200 OK", which the client notices only for some causes.
+            true => self
+                .call(from, async |from| self.store.copy(from, &to.into()).await)
+                .and_then(|()| self.check_arrival(to, size))
+                .and_then(|()| self.delete(from)),
+            false => self.call(from, async |from| self.store.rename(from, &to.into()).await),
+        };
         match renamed {
-            // Not every server answers a copy of a missing object with "not found".
-            Err(_) if !self.exists(from)? => Ok(()),
+            // Another archiver was quicker.
+            Err(_) if self.size(from)?.is_none() => Ok(()),
             renamed => renamed,
         }
     }
 
-    fn exists(&self, key: &str) -> Result<bool, Error> {
+    fn size(&self, key: &str) -> Result<Option<u64>, Error> {
         match self.call(key, async |path| self.store.head(path).await) {
-            Err(Error::Missing(_)) => Ok(false),
-            found => found.map(|_| true),
+            Err(Error::Missing(_)) => Ok(None),
+            found => found.map(|it| Some(it.size)),
         }
+    }
+
+    /// Bars other users from a folder, whatever the mode of the one that it lies in. An owner who has barred
+    /// them already may have let a group in on purpose.
+    pub fn make_private(&self, folder: &str) -> Result<(), Error> {
+        let Place::Folder(root) = &self.place else { return Ok(()) };
+        let path = root.join(folder);
+        let bar = || {
+            seine_files::make_private(&path)?.into_iter().try_for_each(seine_files::sync_name)?;
+            match fs::metadata(&path)?.permissions().mode() & 0o007 {
+                0 => Ok(()),
+                _ => fs::set_permissions(&path, fs::Permissions::from_mode(0o700)),
+            }
+        };
+        bar().map_err(|why: io::Error| Error::storage(self.shown(folder), &why))
     }
 
     pub fn delete(&self, key: &str) -> Result<(), Error> {
@@ -227,7 +307,7 @@ fn open_bucket(
     name: &str,
     prefix: &str,
     settings: &[(String, String)],
-) -> Result<(Store, Option<Arc<Runtime>>), Cause> {
+) -> Result<(Store, Option<Arc<Remote>>), Cause> {
     let mut builder = AmazonS3Builder::new();
     for (name, value) in settings.iter().filter(|(_, value)| !value.is_empty()) {
         if let Ok(key) = name.to_ascii_lowercase().parse() {
@@ -250,9 +330,13 @@ fn open_bucket(
     #[allow(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
     let _ = rustls::crypto::ring::default_provider().install_default();
     let retry = RetryConfig { max_retries: RETRIES, ..RetryConfig::default() };
-    let store =
-        builder.with_bucket_name(name).with_allow_http(is_plain).with_retry(retry).build()?;
+    let builder = builder.with_bucket_name(name).with_allow_http(is_plain).with_retry(retry);
+    let patient = builder.clone().with_config(Key::Client(ClientConfigKey::Timeout), "1year");
+    let open = |builder: AmazonS3Builder| -> Result<Store, Cause> {
+        Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+    };
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(2).thread_name("bucket").enable_all().build()?;
-    Ok((Arc::new(PrefixStore::new(store, Path::parse(prefix)?)), Some(Arc::new(runtime))))
+    let remote = Remote { runtime, patient: open(patient)?, doublings: 0.into() };
+    Ok((open(builder)?, Some(Arc::new(remote))))
 }

@@ -8,13 +8,15 @@ use seine_history::Packer;
 use seine_model::{SECOND, Time};
 
 use crate::file::{Reader, Rows};
-use crate::log::{Change, Entry, LOG};
+use crate::identity::Identity;
+use crate::log::{Change, Entry, LOG, State};
 use crate::names::{FLOWS, Name, PENDING, Pending, RETIRED};
+use crate::note::Note;
 use crate::{Archive, Error};
 
 /// A larger file is worth a search's visit as it is.
-const SMALL_BYTES: u64 = 8 << 20;
-const MERGED_RECORDS: u64 = 1 << 20;
+pub(crate) const SMALL_BYTES: u64 = 8 << 20;
+pub(crate) const MERGED_RECORDS: u64 = 1 << 20;
 const MERGED_SECONDS: u64 = 3600;
 /// A merged file is deleted whole, so it takes at most this share of the retention and of the size.
 const MERGED_SHARE: u64 = 32;
@@ -41,6 +43,8 @@ pub struct Holdings {
 /// What this process knows of the files, so that it need not list them all again and again.
 #[derive(Default)]
 pub(crate) struct Shelf {
+    /// The id of the archive that they are in.
+    archive: Option<String>,
     files: Vec<Name>,
     /// The count of merges and the hour for which `files` holds.
     listing: (u64, u64),
@@ -54,9 +58,15 @@ impl Archive {
     /// Call it every few seconds, also while commits fail. It makes at most one merge.
     pub fn tidy(&mut self, retention: Retention) -> Result<Holdings, Error> {
         let now = (self.clock)() / SECOND;
+        let archive = Some(Identity::of(&self.log.objects)?.0);
+        if self.shelf.archive != archive {
+            self.shelf = Shelf { archive, ..Shelf::default() };
+        }
         let newest = self.look()?;
         let newest = self.expire(newest, retention, now)?;
-        let newest = self.merge(newest, retention, now)?;
+        // A merge that fails on a full disk must not keep the rest from making room.
+        let merged = self.merge(newest.clone(), retention, now);
+        let newest = merged.as_ref().map_or(newest, Entry::clone);
         self.clear_retired(&newest, retention, now)?;
         // No file comes into an earlier day's folder any more.
         if let Some(day) = newest.state.days.keys().next() {
@@ -64,6 +74,7 @@ impl Archive {
         }
         let given_up = newest.state.clusters.iter().map(|it| it.coverage.given_up()).sum();
         self.clear_pending(newest, retention, now)?;
+        merged?;
         let sum = |each: fn(&Name) -> u64| self.shelf.files.iter().map(each).sum();
         Ok(Holdings {
             files: sum(|_| 1),
@@ -130,10 +141,11 @@ impl Archive {
     fn merge(&mut self, newest: Entry, retention: Retention, now: u64) -> Result<Entry, Error> {
         let parts = self.shelf.mergeable(retention, now).to_vec();
         let [first, .., last] = &parts[..] else { return Ok(newest) };
-        let mut packer = Packer::default();
+        let (mut packer, mut notes) = (Packer::default(), Vec::new());
         for part in &parts {
             let read =
                 Reader::open(&self.log.objects, vec![part.key()], part.bytes).and_then(|it| {
+                    notes.push(Note::read(&it, part)?);
                     it.groups().try_for_each(|mut group| {
                         group.records(&Rows::All, |record| packer.push(&record))
                     })
@@ -147,7 +159,11 @@ impl Archive {
         }
         let packed = packer.finish();
         let records = Vec::from_iter(packed.iter());
-        let (pending, file) = self.write_pending(newest.number, &newest.state, &records)?;
+        let (follows, before, mut known) = (notes[0].follows, notes[0].before, State::default());
+        notes.into_iter().for_each(|note| known.learn(note.clusters));
+        let note =
+            Note { archive: self.shelf.archive.clone(), follows, before, clusters: known.clusters };
+        let (pending, file) = self.write_pending(newest.number, &note, &records)?;
         let file = Name {
             day: first.day.clone(),
             first: first.first,

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use seine_history::{Coverage, Delivery, Origin, Record, Storage, StorageError};
+use seine_history::{Coverage, Delivery, Gap, Record, Timeline};
 use seine_model::{SECOND, Time};
 
-use crate::log::{Change, Entry, Log, State};
+use crate::identity::Identity;
+use crate::log::{Change, Entry, Log};
 use crate::names::{Name, Pending, day_of};
+use crate::note::Note;
 use crate::objects::Objects;
 use crate::upkeep::Shelf;
-use crate::{Error, Place, Searcher, file};
+use crate::{Error, Place, Searcher, file, repeats};
 
 /// One archiver's handle. Any number of them may use one place at once.
 pub struct Archive {
@@ -21,11 +23,12 @@ pub struct Archive {
     pub(crate) clock: Arc<dyn Fn() -> Time + Send + Sync>,
 }
 
-/// A pending file, and how far each delivery's shard had come when its records were chosen.
+/// A pending file, and how far each delivery's shard and other timelines had come when its records were chosen.
 struct Draft {
     pending: Pending,
     file: Name,
-    judged_by: Vec<Option<Time>>,
+    judged_by: (Vec<Option<Time>>, Vec<Time>),
+    gaps: Vec<Gap>,
 }
 
 impl Archive {
@@ -39,6 +42,7 @@ impl Archive {
         if log.objects.is_remote() {
             log.check_creation()?;
         }
+        Identity::found(&log.objects)?;
         let clock = || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_nanos() as Time);
         Ok(Self { log, shelf: Shelf::default(), clock: Arc::new(clock) })
     }
@@ -48,17 +52,9 @@ impl Archive {
         Self { clock: Arc::new(clock), ..self }
     }
 
-    /// A random number, which tells this archive from any other wherever it is mounted.
+    /// A random number, which tells the archive that is in its place now from any other.
     pub fn id(&self) -> Result<u64, Error> {
-        const KEY: &str = "log/id";
-        let objects = &self.log.objects;
-        let bytes = objects.get(KEY).or_else(|_| {
-            objects.create(KEY, format!("{:016x}", RandomState::new().hash_one(0)).into())?;
-            objects.get(KEY)
-        })?;
-        Ok(bytes
-            .iter()
-            .fold(0, |id, &byte| (id ^ u64::from(byte)).wrapping_mul(seine_model::GOLDEN_RATIO)))
+        Ok(Identity::of(&self.log.objects)?.number())
     }
 
     /// It shares no lock with this writer.
@@ -66,13 +62,33 @@ impl Archive {
         Searcher::new(Log::new(self.log.objects.clone()))
     }
 
-    /// See [`Storage::commit`].
-    pub fn save(&mut self, origin: Origin, deliveries: &[Delivery]) -> Result<Coverage, Error> {
+    /// [`Self::save_into`] whichever archive is in its place.
+    pub fn save(
+        &mut self,
+        timeline: impl Into<Timeline>,
+        deliveries: &[Delivery],
+    ) -> Result<Coverage, Error> {
+        self.save_into(self.id()?, &timeline.into(), deliveries)
+    }
+
+    /// Saves what [`Coverage::admit`] lets in of these, in their order, together with the new coverage: all or
+    /// nothing, and only in the archive with that id. Returns the coverage that is durable then.
+    ///
+    /// After an error they may or may not be saved, and can be given again.
+    pub fn save_into(
+        &mut self,
+        id: u64,
+        timeline: &Timeline,
+        deliveries: &[Delivery],
+    ) -> Result<Coverage, Error> {
         let mut draft = None;
-        let saved = self.save_by(&mut draft, origin, deliveries);
+        let saved = self.save_by(&mut draft, (id, timeline), deliveries);
         // A request to a bucket may still arrive after it has failed. Upkeep deletes those drafts.
         if let Some(draft) = draft
-            && (saved.is_ok() || !self.log.objects.is_remote() && self.log.finish_newest().is_ok())
+            && (saved.is_ok()
+                || !self.log.objects.is_remote()
+                    && self.id().ok() == Some(id)
+                    && self.log.finish_newest().is_ok())
         {
             _ = self.log.objects.delete(&draft.pending.key());
         }
@@ -82,22 +98,33 @@ impl Archive {
     fn save_by(
         &mut self,
         draft: &mut Option<Draft>,
-        origin: Origin,
+        (id, timeline): (u64, &Timeline),
         deliveries: &[Delivery],
     ) -> Result<Coverage, Error> {
         loop {
-            let Entry { number, mut state, .. } = self.log.finish_newest()?;
-            let mut coverage = state.coverage(origin);
+            let identity = Identity::of(&self.log.objects)?;
+            if identity.number() != id {
+                let why =
+                    "it holds another archive than the cluster's; is its disk mounted?".into();
+                return Err(Error::Storage { file: self.log.objects.place.to_string(), why });
+            }
+            let newest = self.log.finish_newest()?;
+            let Entry { number, mut state, .. } = newest.clone();
+            let coverage = state.coverage(timeline);
             let reached = Vec::from_iter(deliveries.iter().map(|it| coverage.progress(it.shard)));
             if deliveries.iter().zip(&reached).all(|(it, reached)| Some(it.span.end) <= *reached) {
                 return Ok(coverage);
             }
+            let since = deliveries.iter().map(|it| it.span.start).min().unwrap_or(0);
+            let judged_by = (reached, repeats::rivals(&state, timeline, since));
             // It outlives another archiver's commit of other shards.
             let is_stale =
-                |it: &mut Draft| it.judged_by != reached || it.pending.base < state.pending_from;
+                |it: &mut Draft| it.judged_by != judged_by || it.pending.base < state.pending_from;
             if let Some(stale) = draft.take_if(is_stale) {
                 self.log.objects.delete(&stale.pending.key())?;
             }
+            let (follows, before) = (state.next_file, state.furthest());
+            let coverage = &mut state.cluster(timeline, follows).coverage;
             let mut records = Vec::new();
             if draft.is_none() {
                 records.reserve(deliveries.iter().map(|it| it.records.len()).sum());
@@ -108,10 +135,17 @@ impl Archive {
                     records.extend(new);
                 }
             }
-            state.set_coverage(origin, coverage);
+            let gaps = match draft {
+                Some(draft) => draft.gaps.clone(),
+                None if records.is_empty() || judged_by.1.is_empty() => Vec::new(),
+                None => repeats::leave_out(&self.log.objects, (&newest, timeline), &mut records)?,
+            };
+            gaps.iter().for_each(|gap| coverage.add_gap(gap.clone()));
             if !records.is_empty() {
-                let (pending, file) = self.write_pending(number, &state, &records)?;
-                *draft = Some(Draft { pending, file, judged_by: reached });
+                let (archive, clusters) = (Some(identity.0), state.clusters.clone());
+                let note = Note { archive, follows, before, clusters };
+                let (pending, file) = self.write_pending(number, &note, &records)?;
+                *draft = Some(Draft { pending, file, judged_by, gaps });
             }
             let change = draft.as_ref().map(|Draft { pending, file, .. }| {
                 let day = state.days.keys().chain([&file.day]).max().cloned().unwrap_or_default();
@@ -128,13 +162,13 @@ impl Archive {
     pub(crate) fn write_pending(
         &self,
         base: u64,
-        state: &State,
+        note: &Note,
         records: &[Record],
     ) -> Result<(Pending, Name), Error> {
         let (objects, stored) = (&self.log.objects, (self.clock)() / SECOND);
         let pending = Pending { base, stored, id: RandomState::new().hash_one(base) };
         let key = pending.key();
-        let bytes = file::write(records, &state.clusters);
+        let bytes = file::write(records, note);
         let bytes = Bytes::from(bytes.map_err(|why| Error::storage(objects.shown(&key), &why))?);
         let (earliest, latest) = records.iter().fold((Time::MAX, 0), |(earliest, latest), it| {
             (earliest.min(it.start), latest.max(it.due).max(it.end))
@@ -149,13 +183,12 @@ impl Archive {
             records: records.len() as u64,
             bytes: bytes.len() as u64,
         };
-        objects.create(&key, bytes)?;
-        Ok((pending, file))
-    }
-}
-
-impl Storage for Archive {
-    fn commit(&mut self, origin: Origin, new: &[Delivery]) -> Result<Coverage, StorageError> {
-        Ok(self.save(origin, new)?)
+        match objects.put(&key, bytes) {
+            // Upkeep may just have barred and deleted it, which the caller will see in the log.
+            Err(error) if !self.log.newest().is_ok_and(|it| base < it.state.pending_from) => {
+                Err(error)
+            }
+            _ => Ok((pending, file)),
+        }
     }
 }

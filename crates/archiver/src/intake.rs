@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use seine_history::{Coverage, Delivery};
+use seine_history::{Coverage, Delivery, Timeline};
 use seine_message::archive::Standing;
 use seine_message::map::ShardId;
 use seine_message::tuning::{Tuning, ms};
@@ -11,6 +11,7 @@ use seine_model::Time;
 
 #[derive(Default)]
 pub struct Intake {
+    pub timeline: Timeline,
     waiting: Vec<Delivery>,
     pub bytes: usize,
     /// When the first of them came, and the last.
@@ -47,7 +48,9 @@ impl Intake {
 
     /// It does not wait for more once they have stopped coming, as after a file.
     pub fn due(&self, tuning: &Tuning) -> Duration {
-        let longest = ms(tuning.archive_after_ms);
+        // So an archiver that keeps crashing still stores some.
+        let is_first = self.stored.shards.is_empty();
+        let longest = ms(tuning.archive_after_ms) / if is_first { 4 } else { 1 };
         self.came.map_or(Duration::MAX, |[first, last]| (first + longest).min(last + longest / 4))
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use seine_actor::calls::Calls;
 use seine_actor::subscription::{NewsError, Subscription};
 use seine_actor::{Actor, Input, Now, Outbox, Peer};
-use seine_history::{Coverage, Delivery, Origin};
+use seine_history::{Coverage, Delivery, Timeline};
 use seine_message::archive::{self, ArchiverReport, Offer, OfferPiece, OfferReply, Stock};
 use seine_message::map::Address;
 use seine_message::tuning::{Tuning, ms};
@@ -31,13 +31,23 @@ const STUCK_AFTER: Duration = ms(30_000);
 
 /// The archive, as an actor can use it. No call blocks.
 pub trait Shelf: Send {
-    /// Begins a [commit](seine_history::Storage::commit). There is one at a time.
-    fn start(&mut self, now: Now, origin: Origin, deliveries: Arc<[Delivery]>);
+    /// Begins to save it. There is one commit at a time.
+    fn start(&mut self, now: Now, lot: Arc<Lot>);
 
     /// Its outcome, once. [`Input::JobDone`] may say when to ask.
     fn finished(&mut self, now: Now) -> Option<Result<Coverage, String>>;
 
     fn stock(&self) -> Stock;
+
+    /// The median of the keepers' clocks.
+    fn hear_time(&mut self, wall: Time);
+}
+
+pub struct Lot {
+    /// No other archive may take it.
+    pub archive: u64,
+    pub timeline: Timeline,
+    pub deliveries: Vec<Delivery>,
 }
 
 pub struct ArchiverOptions {
@@ -51,8 +61,9 @@ pub struct ArchiverOptions {
 }
 
 struct Commit {
-    origin: Origin,
-    deliveries: Arc<[Delivery]>,
+    lot: Arc<Lot>,
+    /// The cluster has since gone back, or moved to another archive. So its outcome confirms nothing.
+    is_void: bool,
     since: Duration,
     /// After a failure.
     retry_at: Option<Duration>,
@@ -66,8 +77,9 @@ pub struct Archiver {
     resting_until: Duration,
     /// Of each worker node: the number of its offer, and what has come of it.
     arriving: BTreeMap<ConnectionId, (u64, Vec<u8>)>,
-    /// There are two only for a moment after a cluster is founded anew.
-    intakes: BTreeMap<Origin, Intake>,
+    intake: Intake,
+    /// The cluster's, which the intake is for.
+    archive: Option<u64>,
     shelf: Box<dyn Shelf>,
     commit: Option<Commit>,
 }
@@ -82,7 +94,8 @@ impl Archiver {
             control: Subscription::default(),
             resting_until: Duration::ZERO,
             arriving: BTreeMap::new(),
-            intakes: BTreeMap::new(),
+            intake: Intake::default(),
+            archive: None,
             shelf,
             commit: None,
         }
@@ -110,8 +123,15 @@ impl Archiver {
             }
             whole = std::mem::take(so_far).into();
         }
-        let (Offer { origin, shards, deliveries }, _) = wire::unpack(&whole)?;
-        let intake = self.intakes.entry(origin).or_default();
+        let (Offer { origin, moment, shards, deliveries }, _) = wire::unpack(&whole)?;
+        // After a restore, one of the two has yet to hear of it.
+        let view = self.control.view.as_ref().filter(|view| view.map.history.holds(moment));
+        let Some(view) = view.filter(|_| self.archive == Some(self.shelf.stock().archive)) else {
+            return Ok(OfferReply::Whole { standings: Vec::new(), is_full: true });
+        };
+        let intake = &mut self.intake;
+        let index = intake.timeline.index.max(moment.index).max(view.moment().index);
+        intake.timeline = view.map.history.timeline(origin, index);
         for (follows, delivery) in deliveries {
             if intake.bytes < FULL_BYTES {
                 intake.take(now.uptime, follows, delivery);
@@ -126,9 +146,12 @@ impl Archiver {
         if let Some(commit) = self.commit.as_mut().filter(|it| it.retry_at.is_none()) {
             match self.shelf.finished(now) {
                 Some(Ok(coverage)) => {
-                    self.intakes.entry(commit.origin).or_default().stored = coverage;
+                    if !commit.is_void {
+                        self.intake.stored = coverage;
+                    }
                     (self.commit, self.me.error) = (None, None);
                 }
+                Some(Err(_)) if commit.is_void => (self.commit, self.me.error) = (None, None),
                 Some(Err(error)) => {
                     if self.me.error.replace(error.clone()).as_ref() != Some(&error) {
                         tracing::error!(error, "cannot store records");
@@ -144,27 +167,36 @@ impl Archiver {
         if self.commit.is_none() {
             let usual = Tuning::default();
             let tuning = self.control.view.as_ref().map_or(&usual, |view| &view.map.shape.tuning);
-            let due =
-                |it: &Intake| if it.bytes >= FULL_BYTES { Duration::ZERO } else { it.due(tuning) };
-            let first = self.intakes.iter_mut().min_by_key(|(_, it)| due(it));
-            let Some((&origin, intake)) = first else { return Duration::MAX };
-            if due(intake) > now.uptime {
-                return due(intake);
-            }
-            let (deliveries, retry_at) = (intake.take_all().into(), Some(now.uptime));
-            self.commit = Some(Commit { origin, deliveries, since: now.uptime, retry_at });
+            let intake = &mut self.intake;
+            let due = if intake.bytes >= FULL_BYTES { Duration::ZERO } else { intake.due(tuning) };
+            let Some(archive) = self.archive.filter(|_| due <= now.uptime) else { return due };
+            let lot =
+                Lot { archive, timeline: intake.timeline.clone(), deliveries: intake.take_all() };
+            let (since, retry_at) = (now.uptime, Some(now.uptime));
+            self.commit = Some(Commit { lot: lot.into(), is_void: false, since, retry_at });
         }
         let commit = self.commit.as_mut().expect("there is one by now");
         if commit.retry_at.take_if(|at| *at <= now.uptime).is_some() {
-            self.shelf.start(now, commit.origin, commit.deliveries.clone());
+            self.shelf.start(now, commit.lot.clone());
         }
         commit.retry_at.unwrap_or(now.uptime + RETRY_AFTER / 4)
+    }
+
+    fn follow(&mut self, has_stepped_back: bool) {
+        let Some(view) = &self.control.view else { return };
+        view.clock.wall.into_iter().for_each(|(wall, _)| self.shelf.hear_time(wall));
+        let archive = view.map.archive.as_ref().map(|it| it.id);
+        if std::mem::replace(&mut self.archive, archive) != archive || has_stepped_back {
+            self.intake = Intake::default();
+            self.commit.iter_mut().for_each(|it| it.is_void = true);
+        }
     }
 
     fn watch(&mut self, now: Now) {
         while let Some(((), answer)) = self.calls.poll_answer() {
             match self.control.hear(answer, &mut self.calls) {
-                Ok(_) | Err(NewsError::SteppedBack) => {}
+                Ok(None) => {}
+                heard @ (Ok(_) | Err(NewsError::SteppedBack)) => self.follow(heard.is_err()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot follow control");
                     self.resting_until = now.uptime + RETRY_AFTER;

@@ -14,7 +14,9 @@ mod triage;
 
 pub use alerts::{Period, Results, SearchError, When, read_severity};
 pub use error::Error;
-pub use history::{Asked, Evidence, Findings, read_community_id, read_name, shown_ends};
+pub use history::{
+    Asked, Evidence, Findings, read_community_id, read_name, shown_ends, shown_exactly,
+};
 pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
 pub use site::Site;
 pub use triage::{

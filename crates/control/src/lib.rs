@@ -290,6 +290,7 @@ impl StateMachine for Control {
             Command::Wait(wait) => self.wait = wait,
             Command::Reshape(tier, transition) => self.reshape(tier, transition)?,
             Command::Warn(warnings) => self.warnings = warnings,
+            Command::Archive(archive) => self.edit_map().archive = Some(archive),
             Command::Bands(bands) => self.edit_map().bands = bands,
             Command::Doubled(doubled) => self.doubled = doubled,
             Command::DoubtAnswers(doubts) => self.doubt_answers(doubts),
@@ -492,7 +493,7 @@ impl StateMachine for Control {
         let unreached =
             &Vec::from_iter(placer.unreached.keys().copied().filter(|id| placer.is_up(*id, now)));
         let bulletin = Bulletin {
-            archivers: &leader.archivers.addresses(context.now.uptime),
+            archivers: &leader.archivers.addresses(self, context.now.uptime),
             pressure: &gauge.pressure,
             time,
             unheard: &unheard.due,
@@ -507,6 +508,7 @@ impl StateMachine for Control {
         if let Some(build) = leader.builds.own() {
             drain::plan(self, build, sources, context);
         }
+        leader.archivers.plan(self, context);
         leader.warner.plan(self, &leader.replies, context);
         let has_disk =
             gauge.spare.has_disk && waiting::disk_bytes_left(self, placer, &gauge.disks) > 0;

@@ -222,6 +222,7 @@ impl Control {
                 if session.is_none_or(|session| session == info.session) {
                     self.edit_map().sources.entry(id).and_modify(|info| info.abandoned = true);
                     self.give_up_on(&source);
+                    self.stop_missing(&source);
                 }
             }
             Request::GiveUp { source, streams } => {
@@ -319,6 +320,7 @@ impl Control {
             None => self.free_number(),
         };
         self.end_absence(&name);
+        self.note_return(&name, live.then_some(start));
         self.take_back_file_end(&name);
         if !live {
             self.given_up.retain(|(other, _)| *other != source);
@@ -426,6 +428,7 @@ impl Control {
         let restart = limit.map_or(self.map.shape.tuning.patience(), |_| LONGEST_STALL);
         for (source, progress) in heard {
             if self.is_news(source, &progress) {
+                self.follow_presence(source, &progress);
                 self.begin_absence(source, &progress, restart);
                 self.progress.insert(source, progress);
             }
@@ -439,6 +442,7 @@ impl Control {
         if trim > self.trim {
             self.trim = trim;
             self.forget_before(trim - 1);
+            self.forget_returns();
             self.drop_unused_lists();
         }
     }

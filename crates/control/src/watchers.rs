@@ -207,7 +207,7 @@ impl Watchers {
                 }),
                 wall: time
                     .map(|it| (it.wall, it.is_agreed))
-                    .filter(|_| matches!(poll.interest, Interest::Map(Some(_)))),
+                    .filter(|_| matches!(poll.interest, Interest::Map(_))),
                 confirmed_alerts: control.activities.most_alerts.max(sources.saved.alerts),
                 unheard: unheard.to_vec(),
                 unreached: unreached.to_vec(),

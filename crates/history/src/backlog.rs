@@ -112,7 +112,8 @@ impl Backlog {
 
     /// The start of all that it holds.
     pub fn since(&self) -> Time {
-        self.closed.front().unwrap_or(&self.open).span.start
+        // One with no records goes on growing, and so is never confirmed whole.
+        self.closed.front().map_or(self.open.span.start, |it| it.span.start.max(self.stored.time))
     }
 
     /// Those that no archive is known to have stored or counted.

@@ -41,8 +41,9 @@ impl Delivery {
         let is_within = known.time > self.span.start;
         let mut left = if is_within { self.made.saturating_sub(known.made) } else { u64::MAX };
         self.gaps.iter().rev().filter_map(move |gap| {
-            let (span, records) =
-                (gap.span.start.max(known.time)..gap.span.end, gap.records.min(left));
+            // A tap may tell only later that it was away.
+            let from = if gap.cause == Cause::LostFrames { 0 } else { known.time };
+            let (span, records) = (gap.span.start.max(from)..gap.span.end, gap.records.min(left));
             left -= records;
             (!span.is_empty() && (records > 0 || gap.records == 0)).then(|| Gap {
                 span,
@@ -80,6 +81,8 @@ pub enum Cause {
     Damaged,
     /// Some frames were spooled before their ingress knew of the history, so they add no bytes and no names.
     Unmeasured,
+    /// They were read again after a restore, and gave other records, which are kept beside the first.
+    Repeated,
 }
 
 /// What an archive has of one cluster.
@@ -142,6 +145,11 @@ impl Coverage {
             }
         }
         other.heard.into_iter().for_each(|span| self.hear(span));
+    }
+
+    /// None of its records was due later.
+    pub fn furthest(&self) -> Time {
+        self.shards.values().map(|span| span.end).max().unwrap_or(0)
     }
 
     pub fn given_up(&self) -> u64 {

@@ -17,4 +17,4 @@ pub use coverage::{Cause, Coverage, Delivery, Gap, Milestone};
 pub use eve::{eve_timestamp, protocol_name};
 pub use packed::{Packed, Packer};
 pub use record::{Count, Ending, LONGEST_WAIT, NameKind, Outcome, Record};
-pub use storage::{Origin, Storage, StorageError};
+pub use storage::{Origin, Timeline};

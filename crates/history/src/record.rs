@@ -6,7 +6,7 @@ use seine_model::{Endpoints, SECOND, Time, proto};
 pub const LONGEST_WAIT: Time = 300 * SECOND;
 
 /// Some packets of one flow. A long flow has several records, whose counts add up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Record<'a> {
     pub ends: Endpoints,
     /// The type of the first message of an ICMP flow's client, and otherwise 0.
@@ -39,7 +39,7 @@ impl Record<'_> {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Count {
     pub packets: u64,
     /// The sum of their IP lengths.

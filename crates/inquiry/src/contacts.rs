@@ -1,40 +1,63 @@
 //! What a hunt finds: which hosts reached which entries of a feed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use seine_history::Record;
+use seine_history::{Ending, LONGEST_WAIT, Record};
 use seine_lists::List;
-use seine_model::{Addr, Time};
+use seine_model::{Addr, Endpoints, PortBlock, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::is_answered;
 
+/// A flow that is silent for longer is forgotten, so that its next record is another flow's.
+const FORGOTTEN_AFTER: Time = 2 * LONGEST_WAIT;
+/// Beyond so many that may go on, all are counted, and one that does counts again.
+const MOST_OPEN: usize = 1 << 21;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contact {
     pub host: Addr,
+    /// Those of a subscriber behind NAT.
+    pub ports: Option<PortBlock>,
     pub zone: u32,
     /// As a feed spells it.
     pub entry: String,
     /// Cut to microseconds, as they are stored.
     pub first_seen: Time,
     pub last_seen: Time,
-    /// A long flow counts once, if its first record is in the span.
+    /// One with several records counts once.
     pub flows: u64,
     pub answered: u64,
     /// Of both directions.
     pub bytes: u64,
 }
 
-/// One contact for each host, zone and entry, in that order.
+/// One record's share in a contact.
+struct Part {
+    span: (Time, Time),
+    bytes: u64,
+    is_continued: bool,
+    is_closed: bool,
+    is_answered: bool,
+}
+
+/// One contact for each host, block of ports, zone and entry, in that order.
 #[derive(Default)]
-pub struct Contacts(BTreeMap<(Addr, u32, String), Contact>);
+pub struct Contacts {
+    counted: BTreeMap<(Addr, Option<u16>, u32, String), Contact>,
+    /// A flow's records come in any order, so they wait here until no other can come.
+    open: HashMap<(Endpoints, String), Vec<Part>>,
+    pub by_port: bool,
+}
 
 impl Contacts {
     /// Its client reached the longest entries that hold its server, its name and each of its answers.
     pub fn take(&mut self, list: &List, record: &Record) {
+        // A scanner that sends from a low port is taken for the server.
+        let has_called = record.to_server.packets > 0 || is_answered(record);
         let addresses = Record::addresses(record.answers.as_bytes());
-        let prefixes =
-            addresses.chain([record.ends.server.into()]).filter_map(|it| list.prefix_of(it));
+        let server = has_called.then(|| record.ends.server.into());
+        let prefixes = addresses.chain(server).filter_map(|it| list.prefix_of(it));
         let mut entries = Vec::from_iter(prefixes.map(|prefix| {
             let is_one = prefix.prefix_len() == prefix.max_prefix_len();
             if is_one { prefix.addr().to_string() } else { prefix.to_string() }
@@ -45,21 +68,44 @@ impl Contacts {
         entries.sort_unstable();
         entries.dedup();
         for entry in entries {
-            self.add(Contact {
-                host: record.ends.client,
-                zone: record.ends.zone,
-                entry,
-                first_seen: record.start / 1000 * 1000,
-                last_seen: record.end / 1000 * 1000,
-                flows: (!record.is_continued).into(),
-                answered: (!record.is_continued && is_answered(record)).into(),
+            self.open.entry((record.ends, entry)).or_default().push(Part {
+                span: (record.start / 1000 * 1000, record.end / 1000 * 1000),
                 bytes: record.to_server.bytes.saturating_add(record.to_client.bytes),
+                is_continued: record.is_continued,
+                is_closed: record.ending == Ending::Closed,
+                is_answered: is_answered(record),
             });
         }
     }
 
+    /// Counts the flows that no record from this time on can belong to.
+    pub fn settle(&mut self, time: Time) {
+        let time = if self.open.len() > MOST_OPEN { Time::MAX } else { time };
+        let is_over = |parts: &[Part]| {
+            parts.iter().all(|it| it.span.1 < time.saturating_sub(FORGOTTEN_AFTER))
+        };
+        for ((ends, entry), mut parts) in Vec::from_iter(self.open.extract_if(|_, it| is_over(it)))
+        {
+            parts.sort_by_key(|it| (it.span, it.is_continued));
+            for flow in parts.chunk_by(|earlier, later| later.is_continued && !earlier.is_closed) {
+                self.add(Contact {
+                    host: ends.client,
+                    ports: self.by_port.then(|| PortBlock::only(ends.client_port)),
+                    zone: ends.zone,
+                    entry: entry.clone(),
+                    first_seen: flow[0].span.0,
+                    last_seen: flow.iter().fold(0, |last, it| it.span.1.max(last)),
+                    flows: 1,
+                    answered: flow.iter().any(|it| it.is_answered).into(),
+                    bytes: flow.iter().fold(0, |sum, it| it.bytes.saturating_add(sum)),
+                });
+            }
+        }
+    }
+
     pub fn add(&mut self, new: Contact) {
-        let known = self.0.entry((new.host, new.zone, new.entry.clone())).and_modify(|known| {
+        let key = (new.host, new.ports.map(|it| it.first), new.zone, new.entry.clone());
+        let known = self.counted.entry(key).and_modify(|known| {
             known.first_seen = known.first_seen.min(new.first_seen);
             known.last_seen = known.last_seen.max(new.last_seen);
             known.flows += new.flows;
@@ -69,17 +115,48 @@ impl Contacts {
         known.or_insert(new);
     }
 
+    /// Of those that are settled.
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.counted.len()
     }
 
-    /// As they are so far, to be added to others.
-    pub fn into_parts(self) -> Vec<Contact> {
-        self.0.into_values().collect()
+    /// Those that are settled, to be added to others.
+    pub fn take_parts(&mut self) -> Vec<Contact> {
+        std::mem::take(&mut self.counted).into_values().collect()
     }
 
-    /// A contact of nothing but flows that began before the span still has one.
-    pub fn finish(self) -> impl Iterator<Item = Contact> {
-        self.0.into_values().map(|contact| Contact { flows: contact.flows.max(1), ..contact })
+    pub fn finish(mut self) -> impl Iterator<Item = Contact> {
+        self.settle(Time::MAX);
+        self.counted.into_values()
     }
+}
+
+#[test]
+fn a_flow_counts_once_whichever_of_its_records_are_found_and_a_probe_not_at_all() {
+    use seine_history::{Count, Outcome};
+    use seine_model::SECOND;
+    let list = seine_lists::Feed::read(&b"0.0.0.9\n"[..], None).unwrap().list;
+    let record = |client, second: Time, is_continued, outcome, packets| Record {
+        ends: Endpoints { client: Addr::v4(client), server: Addr::v4(9), ..Endpoints::default() },
+        start: second * SECOND,
+        end: second * SECOND,
+        is_continued,
+        outcome,
+        to_server: Count { packets, bytes: 0 },
+        ..Record::default()
+    };
+    let mut contacts = Contacts::default();
+    for record in [
+        record(1, 600, true, Outcome::Answered, 1),
+        record(1, 300, true, Outcome::Answered, 0),
+        record(2, 300, false, Outcome::Unanswered, 1),
+        record(2, 310, true, Outcome::Answered, 1),
+        record(2, 400, false, Outcome::Unanswered, 1),
+        record(3, 300, false, Outcome::Unanswered, 0),
+    ] {
+        contacts.take(&list, &record);
+        contacts.settle(300 * SECOND);
+    }
+    let counts = contacts.finish().map(|it| (it.host.0 as u32, it.flows, it.answered));
+    assert_eq!(Vec::from_iter(counts), [(1, 1, 1), (2, 2, 1)]);
 }

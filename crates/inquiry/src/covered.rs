@@ -24,6 +24,8 @@ pub struct Covered {
     /// Those that meet `asked`, each as the span of the packets that it may have cost.
     pub gaps: Vec<Gap>,
     pub unread: Vec<Unread>,
+    /// The missing taps without which no later record is written.
+    pub waits_for: Vec<String>,
 }
 
 /// A file that the answer needs and could not be read, or not all of it.
@@ -63,9 +65,16 @@ impl Covered {
 
     /// For a question with no end. A history that is far behind the detector must not pass for whole.
     pub fn reach_for(&mut self, present: Time) {
-        if present > self.held.end.saturating_add(STORED_WITHIN) {
+        if !self.waits_for.is_empty() || present > self.held.end.saturating_add(STORED_WITHIN) {
             self.asked.end = self.asked.end.max(present);
         }
+    }
+
+    /// For an answer that was cut to a part of its span.
+    pub fn narrow(&mut self, span: Range<Time>) {
+        let start = self.asked.start.max(span.start);
+        self.asked = start..self.asked.end.min(span.end).max(start);
+        std::mem::take(&mut self.gaps).into_iter().for_each(|gap| self.add_gap(gap));
     }
 
     fn add_gap(&mut self, gap: Gap) {
@@ -115,6 +124,9 @@ pub fn explain(gap: &Gap) -> String {
         (Cause::LostFrames, tap) => format!("frames of {tap:?} were refused or lost"),
         (Cause::NoInput, _) => "no frame came on any tap".into(),
         (Cause::Unmeasured, _) => "some packets add no bytes and no names".into(),
+        (Cause::Repeated, _) => {
+            "some packets were read again after a restore, and may count twice".into()
+        }
         (Cause::Damaged, _) => "a file of the archive could not be read".into(),
     }
 }
@@ -126,7 +138,7 @@ fn shown(time: Time) -> String {
 /// A line, and an indented one for each thing that is missing.
 impl fmt::Display for Covered {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { asked, held, gaps, unread } = self;
+        let Self { asked, held, gaps, unread, waits_for } = self;
         let span = |span: &Range<Time>| format!("{} to {}", shown(span.start), shown(span.end));
         if held.is_empty() {
             write!(f, "Coverage: none, since the history holds no span yet.")?;
@@ -139,6 +151,9 @@ impl fmt::Display for Covered {
                 let late = "flows that were open then may show up to 5 minutes later";
                 write!(f, "\n  The history has reached {}; {late}.", shown(held.end))?;
             }
+        }
+        if !waits_for.is_empty() && asked.end > held.end {
+            write!(f, "\n  Later records wait for a missing tap: {waits_for:?}.")?;
         }
         let mut longest = Vec::from_iter(gaps);
         longest.sort_by_key(|gap| std::cmp::Reverse(gap.span.end - gap.span.start));

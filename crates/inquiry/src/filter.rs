@@ -21,6 +21,11 @@ pub struct Filter {
     /// It has a packet at or after this time, and one before `until`.
     pub since: Option<Time>,
     pub until: Option<Time>,
+    pub proto: Option<u8>,
+    /// `host` began it, and got no answer.
+    pub in_vain: bool,
+    /// It passes one of these too, if there are any.
+    pub among: Vec<Filter>,
 }
 
 impl Filter {
@@ -42,6 +47,9 @@ impl Filter {
             && self.meets(record.start, record.end)
             && self.finds_name(record.name.as_bytes())
             && (self.community_id.is_none() || self.community_id == record.community_id())
+            && self.proto.is_none_or(|proto| proto == ends.proto)
+            && (!self.in_vain || !is_answered(record) && is_at(self.host, client))
+            && (self.among.is_empty() || self.among.iter().any(|it| it.passes(record)))
     }
 
     /// Whether its span meets the one from `first` through `last`. Stored times are cut to microseconds.

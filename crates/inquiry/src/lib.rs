@@ -8,4 +8,4 @@ mod wire;
 pub use contacts::{Contact, Contacts};
 pub use covered::{Covered, Unread, explain};
 pub use filter::{Filter, is_answered};
-pub use wire::{Page, Piece, Progress, Question, Refusal, Reply, Request, Step};
+pub use wire::{Only, Page, Piece, Progress, Question, Refusal, Reply, Request, Step};

@@ -10,10 +10,18 @@ use crate::{Contact, Covered, Filter, Unread};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// In the order in which they were stored, or the newest first.
-    Flows { filter: Filter, newest_first: bool },
+    /// All in the order in which they were stored, or some.
+    Flows { filter: Filter, only: Option<Only> },
     /// Who reached an entry of the list, in the flows that pass the filter.
-    Hunt { filter: Filter, list: List },
+    /// `by_port` keeps each client's ports apart, for an asker who knows the blocks behind NAT.
+    Hunt { filter: Filter, list: List, by_port: bool },
+}
+
+/// So many records, by their starts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Only {
+    First(usize),
+    Newest(usize),
 }
 
 /// An answer begins with `Covered`.

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use seine_cluster::Request;
+use seine_cluster::status::{FlowHistory, Standing, Status};
 use seine_net::Role;
 use seine_node::{Access, At, Client, Error};
 
@@ -65,25 +66,33 @@ impl Local {
         self.wait_for(client, std::slice::from_ref(&node), is_ready).map(drop)
     }
 
-    /// Its files stay, and nothing deletes them any more.
+    /// Its files stay, and nothing deletes them any more. The archiver stays too while a file's open flows wait
+    /// for later packets.
     pub fn end_history(&self, client: &mut Client) -> Result<(), Error> {
         client.make_change(Request::History(false))?;
         let own =
             Vec::from_iter(self.running()?.into_iter().filter(|it| it.role == Role::Archiver));
+        let is_sound = |it: &FlowHistory| it.archivers.iter().all(|it| it.error.is_none());
         // It gets the last records first.
-        let is_through = |status: &seine_cluster::status::Status| {
-            let is_sound = |it: &seine_cluster::status::FlowHistory| {
-                it.archivers.iter().all(|it| it.error.is_none())
+        let is_through = |status: &Status| {
+            let time_moves = status.sources.iter().any(|it| it.standing == Standing::Open);
+            let is_due = time_moves
+                || status.saved_ns < status.horizon_ns
+                || status.sources.iter().all(|it| it.standing == Standing::Ended);
+            let waits = |it: &FlowHistory| {
+                is_sound(it) && (it.unarchived_bytes > 0 || it.is_ending && is_due)
             };
-            let waits = |it: &_| is_sound(it) && it.unarchived_bytes > 0;
             own.is_empty() || !status.history.as_ref().is_some_and(waits)
         };
-        self.wait_for(client, &own, is_through)?;
+        let status = self.wait_for(client, &own, is_through)?;
+        if !own.is_empty() && status.history.is_some_and(|it| it.is_ending && is_sound(&it)) {
+            return Ok(());
+        }
         self.remove(|node| node.role == Role::Archiver)
     }
 }
 
-pub(crate) fn has_joined(status: &seine_cluster::status::Status, node: &Node) -> bool {
+pub(crate) fn has_joined(status: &Status, node: &Node) -> bool {
     let mut archivers = status.history.iter().flat_map(|it| &it.archivers);
     // One with another archive is only named in a problem.
     archivers.any(|it| it.name == node.name)

@@ -3,15 +3,20 @@
 //! A worker node offers an archiver its shards' records, and forgets them once that says that they are stored.
 //! Archivers lie outside Raft: any may take any shard's, since the archive itself admits each record once.
 
+use std::collections::BTreeSet;
+
 use seine_history::{Delivery, Milestone, Origin};
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
 
+use crate::history::Moment;
 use crate::map::{Address, ShardId};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Offer {
     pub origin: Origin,
+    /// Its records rest on control's log up to here.
+    pub moment: Moment,
     /// Those whose [`Standing`] it asks for.
     pub shards: Vec<ShardId>,
     /// Each after the end of the one before it in its backlog, or 0 if it is the oldest. An archiver that has not
@@ -46,13 +51,34 @@ pub struct Standing {
 }
 
 /// A worker node's backlogs.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unarchived {
     pub bytes: u64,
     /// All that its shards had due before this is stored. `None` while it loads some.
     pub since: Option<Time>,
     /// Those that it has given up, of which no archive knows yet.
     pub given_up: u64,
+    /// The archivers that have for too long stored nothing of what it had for them.
+    pub stalled: Vec<Address>,
+}
+
+/// The archive that has a cluster's records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownArchive {
+    pub id: u64,
+    /// Where archivers have found it since the history was last off. Another archive there is a lost mount.
+    pub places: BTreeSet<String>,
+}
+
+/// A time in which a tap showed nothing of its link: no ingress had it, or the link was down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Away {
+    pub tap: String,
+    pub from_ns: Time,
+    pub until_ns: Time,
+    /// The last source's end takes time this far, which is no gap unless time goes on.
+    pub end_ns: Time,
+    pub has_returned: bool,
 }
 
 /// An archiver's heartbeat.
@@ -91,6 +117,9 @@ pub struct Stock {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FlowHistory {
     pub is_on: bool,
+    /// It is off, and the records of the flows that were open then have yet to be stored.
+    #[serde(default)]
+    pub is_ending: bool,
     /// Those that are heard, and use the cluster's archive. Any can answer a question.
     pub archivers: Vec<Archiver>,
     /// All records that were due before this are stored, or listed as a gap.

@@ -194,6 +194,7 @@ pub enum Command {
     Bands(BTreeMap<crate::band::Band, NodeId>),
     /// Moves the horizon by an instant, if the last source has ended just there.
     LastRound,
+    Archive(crate::archive::KnownArchive),
 }
 
 /// Only in format 5.

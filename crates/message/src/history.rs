@@ -82,6 +82,12 @@ impl History {
         self.0.is_empty()
     }
 
+    /// As an archive knows this log up to an index.
+    pub fn timeline(&self, origin: seine_history::Origin, index: u64) -> seine_history::Timeline {
+        let eras = self.0.iter().map(|start| (start.era, start.index)).collect();
+        seine_history::Timeline { origin, eras, index }
+    }
+
     pub fn has_era(&self, era: u64) -> bool {
         self.0.iter().any(|start| start.era == era)
     }

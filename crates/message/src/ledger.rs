@@ -296,6 +296,9 @@ pub struct Progress {
     pub floods: Vec<(Flood, Time)>,
     #[serde(default)]
     pub streams: Streams,
+    /// Batches in whose time its link was down.
+    #[serde(default)]
+    pub dark_batches: u64,
 }
 
 /// Where a live source stands, as far as its streams need to know.
@@ -517,6 +520,8 @@ impl Ledger {
         self.earlier_files.extend(&batch.ended_files);
         self.earlier_files.drain(..self.earlier_files.len().saturating_sub(REMEMBERED_FILES));
         self.progress.totals.add(&batch, bytes);
+        self.progress.dark_batches +=
+            u64::from(batch.tap.as_ref().is_some_and(|it| it.mark.link_down));
         self.note_run(&batch);
         let file = &mut self.file;
         let is_borne_out = file.ends_in_doubt() && batch.file.frames == file.mark.frames + 1;

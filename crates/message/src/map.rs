@@ -349,6 +349,11 @@ pub struct Map {
     /// The name of its first era, or 0 if an earlier release began that.
     #[serde(default)]
     pub founding: u64,
+    #[serde(default)]
+    pub archive: Option<crate::archive::KnownArchive>,
+    /// Gaps of the flow history. One changes only at or above the horizon, and goes once no replay can need it.
+    #[serde(default)]
+    pub away: Vec<crate::archive::Away>,
 }
 
 impl Map {
@@ -388,6 +393,8 @@ impl Map {
             former_batches: BTreeMap::new(),
             bands: BTreeMap::new(),
             founding: 0,
+            archive: None,
+            away: Vec::new(),
         }
     }
 
@@ -589,7 +596,7 @@ pub struct Clock {
     pub pressure: Pressure,
     /// Only for ingresses, and not just after an election.
     pub time: Option<TimeReading>,
-    /// Only for keepers: the median of their clocks, and whether most of those agree with it.
+    /// Only for keepers, archivers and readers: the median of their clocks, and whether most of those agree with it.
     pub wall: Option<(Time, bool)>,
     pub unheard: Vec<Unheard>,
     /// Keepers that are up, and that a group has failed to reach. Greetings tell when that is over.

@@ -1,10 +1,13 @@
 //! Asks an archiver about the flow history.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
+use seine_cluster::message::archive::Archiver;
+use seine_cluster::message::map::Address;
 use seine_inquiry::{Page, Piece, Progress, Question, Refusal, Reply, Request, Step};
 use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, Role};
 
@@ -28,6 +31,8 @@ pub type Taker<'a> = &'a mut dyn FnMut(Option<Piece>, Progress) -> ControlFlow<(
 enum Setback {
     /// Another try may do better.
     Passing(String),
+    /// Another archiver may.
+    Failed(String),
     Final(Error),
 }
 
@@ -51,20 +56,34 @@ impl Historian {
     pub fn ask(&mut self, question: &Question, take: Taker) -> Result<(), Error> {
         let has_end = question.filter().until.is_some();
         let (question, mut watch) = (bytes::Bytes::from(question.encode()), Stopwatch::start());
-        let mut turn = random() as usize;
+        // How often each has been tried, and why it has failed.
+        let mut tried = BTreeMap::<Address, (u32, Option<String>)>::new();
         loop {
             let status = self.client.status()?;
-            let archivers = archivers(&status).ok_or(Error::NoHistory)?;
+            let archivers = &status.history.as_ref().ok_or(Error::NoHistory)?.archivers;
             let take: Taker = &mut |mut piece, progress| {
-                if let (Some(Piece::Covered(covered)), false) = (&mut piece, has_end) {
-                    covered.reach_for(status.saved_ns);
+                if let Some(Piece::Covered(covered)) = &mut piece {
+                    let missing = status.waiting.iter().flat_map(|it| &it.taps);
+                    covered.waits_for = missing.map(|it| it.name.clone()).collect();
+                    // Saved time stands while a tap is awaited.
+                    let taps = status.sources.iter().filter(|it| it.live);
+                    let present = taps.map(|it| it.promised_ns).fold(status.saved_ns, u64::max);
+                    (!has_end).then(|| covered.reach_for(present));
                 }
                 take(piece, progress)
             };
-            turn += 1;
-            let why = match archivers.get(turn % archivers.len().max(1)) {
-                None => "no archiver is running; `seine archive` starts one".into(),
-                Some(address) => {
+            let rank = |it: &&Archiver| {
+                let (tries, failure) = tried.get(&it.address).cloned().unwrap_or_default();
+                (failure.is_some(), tries, it.error.is_some(), random())
+            };
+            let why = match archivers.iter().min_by_key(rank) {
+                None => "no archiver of the cluster's archive is running; `seine status` says how to start one".into(),
+                Some(Archiver { address, .. }) => {
+                    let (tries, failure) = tried.entry(address.clone()).or_default();
+                    if let Some(why) = failure.take() {
+                        return Err(Error::Other(why));
+                    }
+                    *tries += 1;
                     let (archiver, inquiry) = (self.endpoint.dial_archiver(address), random());
                     let fetched = self.fetch(archiver, inquiry, Step::Ask(question.clone()), take);
                     let close = Request { inquiry, step: Step::Close }.encode();
@@ -72,6 +91,10 @@ impl Historian {
                     match fetched {
                         Ok(()) => return Ok(()),
                         Err(Setback::Final(error)) => return Err(error),
+                        Err(Setback::Failed(why)) => {
+                            *failure = Some(why);
+                            continue;
+                        }
                         Err(Setback::Passing(why)) => format!("the archiver at {address} {why}"),
                     }
                 }
@@ -98,6 +121,7 @@ impl Historian {
                         format!("the answer is incomplete, since the archiver {why}; ask again");
                     Err(Setback::Final(Error::Other(why)))
                 }
+                Err(Setback::Failed(why)) if has_findings => Err(Setback::Final(Error::Other(why))),
                 page => page,
             };
             let Page { pieces, progress, is_last } = page?;
@@ -134,7 +158,7 @@ impl Historian {
                     return reply.page.map_err(|refusal| match refusal {
                         Refusal::Busy => Setback::Passing("is busy with other searches".into()),
                         Refusal::Forgotten => Setback::Passing("has given the search up".into()),
-                        Refusal::Failed(why) => Setback::Final(Error::Other(why)),
+                        Refusal::Failed(why) => Setback::Failed(why),
                     });
                 }
                 Ok(Incoming::Closed { connection }) if connection == archiver => {
@@ -153,9 +177,4 @@ impl Historian {
 
 fn may_read_history(role: Role) -> bool {
     matches!(role, Role::Historian | Role::Operator | Role::Keeper)
-}
-
-/// `None` if there is no history.
-fn archivers(status: &seine_cluster::status::Status) -> Option<Vec<String>> {
-    Some(status.history.as_ref()?.archivers.iter().map(|it| it.address.to_string()).collect())
 }

@@ -22,6 +22,8 @@ const OFFERS_PER_COMMIT: u32 = 10;
 const MEMORY_PARTS: u64 = 8;
 /// They are in every checkpoint, so they shrink to this part before tight disks would cost frames.
 const PARTS_ON_TIGHT_DISKS: u64 = 16;
+/// An archiver has stalled once it has stored nothing in the time of two commits and this.
+const STALLED_AFTER: Duration = ms(5_000);
 
 #[derive(Default)]
 pub(super) struct Courier {
@@ -40,6 +42,10 @@ struct Link {
     /// As it has last said. A shard that is not here is only asked about.
     taken: BTreeMap<ShardId, Time>,
     is_due: bool,
+    /// For it to store anything, in this node's own turns, so that a pause of the node does not count.
+    waited: Duration,
+    /// So much longer it gets shards only if no other archiver does better.
+    passed_over_for: Duration,
     sending: Option<Sending>,
 }
 
@@ -87,11 +93,14 @@ impl Courier {
     /// `reached` is the time of the node's slowest shard, if that is known.
     pub fn unarchived(&self, slots: &Slots, reached: Option<Time>) -> Unarchived {
         let at_work = slots.values().filter_map(|slot| slot.shard.backlog.as_ref());
-        let none = Unarchived { since: reached, ..Unarchived::default() };
+        let stalled = self.links.iter().filter(|(_, link)| !link.passed_over_for.is_zero());
+        let stalled = stalled.map(|(address, _)| address.clone()).collect();
+        let none = Unarchived { since: reached, stalled, ..Unarchived::default() };
         at_work.chain(self.resting.values()).fold(none, |all, backlog| Unarchived {
             bytes: all.bytes + backlog.bytes() as u64,
             since: all.since.min(Some(backlog.since())),
             given_up: all.given_up + backlog.given_up(),
+            ..all
         })
     }
 
@@ -112,6 +121,13 @@ impl Courier {
             let mut backlogs = backlogs(&mut self.resting, slots);
             backlogs.values_mut().for_each(|it| it.close());
             keep_within(&mut backlogs, most);
+            for (address, link) in &mut self.links {
+                link.judge(
+                    view.clock.archivers.contains(address),
+                    &backlogs,
+                    ms(tuning.archive_after_ms),
+                );
+            }
             route(&mut self.links, now, &view.clock.archivers, backlogs.into_keys());
         }
         let mut due = if view.map.rules.values().any(|it| it.rules.history) {
@@ -160,8 +176,11 @@ impl Courier {
                 let mut backlogs = backlogs(&mut self.resting, slots);
                 for standing in standings {
                     link.taken.extend((!is_full).then_some((standing.shard, standing.taken)));
-                    let backlog = backlogs.get_mut(&standing.shard);
-                    backlog.into_iter().for_each(|it| it.acknowledge(standing.stored));
+                    let Some(backlog) = backlogs.get_mut(&standing.shard) else { continue };
+                    if standing.stored.time > backlog.since() {
+                        (link.waited, link.passed_over_for) = Default::default();
+                    }
+                    backlog.acknowledge(standing.stored);
                 }
             }
         }
@@ -185,7 +204,7 @@ fn route(
         let rank = |(address, link): &(&Address, &mut Link)| {
             let is_heard = link.sending.as_ref().is_none_or(|it| now - it.sent.0 < GONE_AFTER);
             let seed = u64::from(crc32fast::hash(address.as_bytes())) << 16 | u64::from(shard);
-            (is_heard, split_mix::<1>(seed))
+            (is_heard, link.passed_over_for.is_zero(), split_mix::<1>(seed))
         };
         links.iter_mut().max_by_key(rank).into_iter().for_each(|it| it.1.shards.push(shard));
     }
@@ -205,6 +224,19 @@ fn most_bytes(view: &View, memory: Option<MemoryLimit>, own: usize) -> u64 {
 }
 
 impl Link {
+    /// Once for each offer's turn.
+    fn judge(&mut self, is_listed: bool, backlogs: &Backlogs, commit_after: Duration) {
+        let (turn, limit) = (commit_after / OFFERS_PER_COMMIT, 2 * commit_after + STALLED_AFTER);
+        let mut own = self.shards.iter().filter_map(|shard| backlogs.get(shard));
+        let waits = self.sending.is_some() || own.any(|it| it.deliveries_after(0).next().is_some());
+        self.waited = if waits && is_listed { self.waited + turn } else { Duration::ZERO };
+        self.passed_over_for = match self.waited > limit {
+            true => 2 * limit,
+            false if is_listed => self.passed_over_for.saturating_sub(turn),
+            false => Duration::ZERO,
+        };
+    }
+
     /// Also says whether it has left any records out.
     fn offer(&mut self, view: &View, backlogs: &Backlogs) -> (Offer, bool) {
         let (mut deliveries, mut room) = (Vec::new(), view.map.shape.tuning.message_bytes());
@@ -231,7 +263,8 @@ impl Link {
             }
             self.first += usize::from(room > 0);
         }
-        (Offer { origin: view.map.origin(), shards: self.shards.clone(), deliveries }, is_cut)
+        let (origin, moment) = (view.map.origin(), view.moment());
+        (Offer { origin, moment, shards: self.shards.clone(), deliveries }, is_cut)
     }
 }
 

@@ -206,6 +206,12 @@ impl Run {
         Ok(Round {
             taps: taps.into_iter().flatten().map(String::from).collect(),
             generations: fed.map(|(generation, _)| generation).collect(),
+            away: map
+                .away
+                .iter()
+                .filter(|it| it.until_ns > span.start && it.end_ns < span.end)
+                .cloned()
+                .collect(),
             file_ends: map.file_ends_in(&span),
             flushes: self.scout.is_none()
                 && (view.clock.is_at_rest && view.clock.horizon == span.end

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use seine_detect::{Detector, Loss, Ranking, Shard, ShardError, Slices};
+use seine_history::{Cause, Gap};
 use seine_model::{Moment, Order, SECOND, Time};
 use seine_rules::{FLUSH, Updates, end_of_instant};
 
@@ -19,6 +20,7 @@ use crate::timing;
 
 /// What all shards share in one round.
 pub(super) struct Round {
+    pub away: Vec<crate::message::archive::Away>,
     pub to: Time,
     /// By lane.
     pub ranks: Vec<u16>,
@@ -185,6 +187,14 @@ impl Slot {
         // All shards hear of the same losses.
         if self.id == 0 && round.detector.needs().history {
             self.shard.list_losses(losses.clone(), (&round.ranking, &round.taps), &span);
+            // From its start each time, since a sealed tap is known to have been away only once it returns.
+            for away in round.away.iter().filter(|it| it.until_ns > span.start) {
+                let gap = Gap::of(away.from_ns..away.until_ns.min(span.end), Cause::LostFrames);
+                self.shard
+                    .backlog
+                    .get_or_insert_default()
+                    .add_gap(Gap { tap: away.tap.clone(), ..gap });
+            }
         }
         self.shard.add_losses(losses, &round.ranking, &span);
         self.losses.retain(|pulled| pulled.iter().any(|loss| loss.spot.until_ns > round.to));

@@ -8,8 +8,8 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use seine_cluster::message::archive::Stock;
 use seine_cluster::status::{Source, Standing, Status};
-use seine_cluster::{Archiver, Now, Shelf};
-use seine_history::{Cause, Coverage, Delivery, LONGEST_WAIT, Origin};
+use seine_cluster::{Archiver, Lot, Now, Shelf};
+use seine_history::{Cause, Coverage, LONGEST_WAIT, Origin};
 use seine_model::Time;
 
 use crate::check::{Promise, Violation};
@@ -33,8 +33,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    fn commit(&mut self, origin: Origin, deliveries: &[Delivery]) -> Coverage {
-        let coverage = self.coverage.entry(origin).or_default();
+    fn commit(&mut self, Lot { timeline, deliveries, .. }: &Lot) -> Coverage {
+        let coverage = self.coverage.entry(timeline.origin).or_default();
         for delivery in deliveries {
             self.records.extend(coverage.admit(delivery).map(|record| show(&record)));
         }
@@ -48,7 +48,7 @@ pub struct SimulatedShelf {
     record: Arc<Mutex<Record>>,
     rng: Rng,
     started: Duration,
-    commit: Option<(Duration, Origin, Arc<[Delivery]>)>,
+    commit: Option<(Duration, Arc<Lot>)>,
 }
 
 impl SimulatedShelf {
@@ -58,26 +58,24 @@ impl SimulatedShelf {
 }
 
 impl Shelf for SimulatedShelf {
-    fn start(&mut self, now: Now, origin: Origin, deliveries: Arc<[Delivery]>) {
+    fn start(&mut self, now: Now, lot: Arc<Lot>) {
         // An archiver that dies now has stored them, and never learns that.
         if self.rng.bool() {
-            self.record.lock().archive.commit(origin, &deliveries);
+            self.record.lock().archive.commit(&lot);
         }
-        self.commit = Some((
-            now.uptime + up_to(Duration::from_millis(400), &mut self.rng),
-            origin,
-            deliveries,
-        ));
+        self.commit = Some((now.uptime + up_to(Duration::from_millis(400), &mut self.rng), lot));
     }
 
     fn finished(&mut self, now: Now) -> Option<Result<Coverage, String>> {
-        let (_, origin, deliveries) = self.commit.take_if(|it| it.0 <= now.uptime)?;
+        let (_, lot) = self.commit.take_if(|it| it.0 <= now.uptime)?;
         let archive = &mut self.record.lock().archive;
         Some(match self.started + now.uptime < archive.fails_until {
             true => Err("the disk is full".into()),
-            false => Ok(archive.commit(origin, &deliveries)),
+            false => Ok(archive.commit(&lot)),
         })
     }
+
+    fn hear_time(&mut self, _: Time) {}
 
     fn stock(&self) -> Stock {
         let given_up = self.record.lock().archive.coverage.values().map(Coverage::given_up).sum();

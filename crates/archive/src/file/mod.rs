@@ -8,8 +8,7 @@
 //! ```
 //!
 //! There is a CRC-32 for each column chunk, one for the filters and one for the note. `seal` covers
-//! the checksums, the two numbers and the footer. The note is what the archive covered with this file
-//! in it, as JSON in zstd.
+//! the checksums, the two numbers and the footer. The [note](crate::note) is JSON in zstd.
 
 mod chunk;
 mod columns;
@@ -23,7 +22,8 @@ pub(crate) use read::Reader;
 pub(crate) use write::write;
 
 const FORMAT_KEY: &str = "seine.format";
-const FORMAT: u32 = 1;
+/// The notes of format 1 have only the coverage.
+const FORMAT: u32 = 2;
 /// A footer's length, and `PAR1`.
 const FOOTER_END_BYTES: usize = 8;
 /// The seal's three numbers.

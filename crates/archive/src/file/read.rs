@@ -10,7 +10,6 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaD
 use super::columns::COLUMNS;
 use super::{FOOTER_END_BYTES, FORMAT, FORMAT_KEY, Group, SEAL_END_BYTES, footer_bytes, seal};
 use crate::Error;
-use crate::log::Cluster;
 use crate::objects::Objects;
 
 /// Enough for the footer of a few million records.
@@ -20,6 +19,7 @@ const MOST_TAIL_BYTES: usize = 64 << 20;
 
 pub(crate) struct Reader<'a> {
     source: Source<'a>,
+    pub format: u32,
     pub(super) metadata: ParquetMetaData,
     checksums: Vec<u32>,
     note: Range<u64>,
@@ -96,19 +96,19 @@ impl<'a> Reader<'a> {
         let mut pairs = metadata.file_metadata().key_value_metadata().into_iter().flatten();
         let format = pairs.find(|pair| pair.key == FORMAT_KEY).and_then(|it| it.value.as_ref());
         let is_whole = count == metadata.num_row_groups() * COLUMNS.len() + 2;
-        match format.and_then(|format| format.parse().ok()) {
-            Some(FORMAT) if is_whole => {}
+        let format = match format.and_then(|format| format.parse().ok()) {
+            Some(format @ 1..=FORMAT) if is_whole => format,
             Some(format) if format > FORMAT => {
                 return Err(Error::Newer { file: source.shown(), format });
             }
             _ => return Err(source.damaged("it is no file of records")),
-        }
+        };
         let checksums = sealed[..count * 4].as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
         let (checksums, note) = (checksums.collect(), note_start..bytes - tail_bytes as u64);
         if note.is_empty() {
             return Err(source.damaged("it is cut short"));
         }
-        Ok(Self { source, metadata, checksums, note, filters: OnceCell::new() })
+        Ok(Self { source, format, metadata, checksums, note, filters: OnceCell::new() })
     }
 
     pub fn groups(&self) -> impl Iterator<Item = Group<'_>> {
@@ -124,7 +124,7 @@ impl<'a> Reader<'a> {
         if holds { Ok(bytes) } else { Err(self.damaged("a checksum is wrong")) }
     }
 
-    pub fn note(&self) -> Result<Vec<Cluster>, Error> {
+    pub fn note<T: serde::de::DeserializeOwned>(&self) -> Result<T, Error> {
         let note = self.checked(self.source.read(self.note.clone())?, self.checksums.len() - 1)?;
         let json = zstd::decode_all(&note[..]).map_err(|why| self.damaged(why))?;
         serde_json::from_slice(&json).map_err(|why| self.damaged(why))

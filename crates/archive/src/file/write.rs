@@ -15,7 +15,7 @@ use seine_history::Record;
 
 use super::columns::{COLUMNS, Column, DURATION, End, Packing, START, Values};
 use super::{FORMAT, FORMAT_KEY, footer_bytes, seal};
-use crate::log::Cluster;
+use crate::note::Note;
 
 /// A search reads whole column chunks, and unpacks whole pages.
 const GROUP_ROWS: usize = 1 << 16;
@@ -28,7 +28,7 @@ const FALSE_HITS: f64 = 0.02;
 /// A row group's column chunks.
 type Encoded = Vec<(Bytes, ColumnCloseResult)>;
 
-pub(crate) fn write(records: &[Record], note: &[Cluster]) -> Result<Vec<u8>> {
+pub(crate) fn write(records: &[Record], note: &Note) -> Result<Vec<u8>> {
     let fields = String::from_iter(COLUMNS.iter().map(|column| column.declaration()));
     let schema = Arc::new(parse_message_type(&format!("message flow {{ {fields} }}"))?);
     let (file, properties) = (Vec::with_capacity(records.len() * 32), Arc::new(properties()?));
@@ -188,7 +188,7 @@ impl Cells {
     }
 }
 
-fn sealed(mut file: Vec<u8>, metadata: &ParquetMetaData, note: &[Cluster]) -> Result<Vec<u8>> {
+fn sealed(mut file: Vec<u8>, metadata: &ParquetMetaData, note: &Note) -> Result<Vec<u8>> {
     let footer = file.split_off(file.len() - footer_bytes(&file).expect("it was just written"));
     let (mut checksums, mut end) = (Vec::new(), 0);
     for chunk in metadata.row_groups().iter().flat_map(|group| group.columns()) {

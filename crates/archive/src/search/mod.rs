@@ -1,5 +1,7 @@
 //! Answers a question from the files that its span needs, on several threads and in bounded memory.
 
+mod foremost;
+mod merges;
 mod plan;
 mod scan;
 
@@ -8,10 +10,15 @@ use std::ops::ControlFlow;
 use std::thread;
 
 use crossbeam_channel::{Receiver, bounded};
-use seine_inquiry::{Contacts, Piece, Progress, Question};
+use seine_inquiry::{Contacts, Only, Piece, Progress, Question};
+use seine_model::Time;
 
-use self::plan::Plan;
+use self::foremost::Foremost;
+use self::merges::Found;
+use self::plan::File;
+pub(crate) use self::plan::Plan;
 use self::scan::Scan;
+use crate::identity::{Identity, no_archive};
 use crate::log::Log;
 use crate::objects::Objects;
 use crate::{Error, Place};
@@ -58,46 +65,81 @@ impl Searcher {
         question: &Question,
         mut take: impl FnMut(Option<Piece>, Progress) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, Error> {
-        let Plan { covered, mut files } = Plan::new(&self.log, question.filter())?;
-        if matches!(question, Question::Flows { newest_first: true, .. }) {
+        let (objects, newest) = (&self.log.objects, self.log.newest()?);
+        if newest.state.clusters.is_empty()
+            && newest.state.next_file == 0
+            && Identity::read(objects)?.is_none()
+        {
+            return Err(no_archive(objects));
+        }
+        let Plan { covered, mut files } = Plan::of(objects, &newest, question.filter())?;
+        if matches!(question, Question::Flows { only: Some(Only::Newest(_)), .. }) {
             files.reverse();
         }
         let mut progress = Progress { done: 0, total: files.iter().map(|it| it.name.bytes).sum() };
-        let (objects, scan) = (&self.log.objects, Scan::new(question));
+        let scan = &Scan::new(question);
         let cores = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         let threads = if objects.is_remote() { BUCKET_THREADS } else { cores }.min(files.len());
         Ok(thread::scope(|scope| {
             take(Some(Piece::Covered(covered)), progress)?;
             // Threads run ahead of `take` by a few files, and by one piece in each.
             let (jobs, waiting) = bounded(4 * threads);
-            for (waiting, scan) in (0..threads).map(|_| (waiting.clone(), &scan)) {
+            for waiting in (0..threads).map(|_| waiting.clone()) {
                 scope.spawn(move || {
                     _ = rustix::process::nice(NICENESS);
                     waiting.iter().for_each(|(file, found)| scan.file(objects, file, &found));
                 });
             }
-            let (mut files, mut contacts) = (files.iter(), Contacts::default());
-            let mut ahead = VecDeque::<(u64, Receiver<Piece>)>::new();
+            // When the records of the files after each begin.
+            let mut starts = vec![Time::MAX; files.len()];
+            (1..files.len())
+                .rev()
+                .for_each(|at| starts[at - 1] = starts[at].min(files[at].name.span().start));
+            let (mut files, mut starts, mut contacts) =
+                (files.iter(), starts.into_iter(), Contacts::default());
+            contacts.by_port = matches!(question, Question::Hunt { by_port: true, .. });
+            let (mut foremost, mut found) = (Foremost::new(&scan.cutoff), Found::default());
+            let mut ahead = VecDeque::<(&File, Receiver<Piece>)>::new();
             loop {
                 for file in files.by_ref().take(4 * threads - ahead.len()) {
                     let (found, pieces) = bounded(1);
                     _ = jobs.send((file, found));
-                    ahead.push_back((file.name.bytes, pieces));
+                    ahead.push_back((file, pieces));
                 }
-                let Some((bytes, pieces)) = ahead.pop_front() else { break };
-                for piece in pieces {
-                    match (piece, question) {
-                        (Piece::Flows(records), Question::Hunt { list, .. }) => {
-                            records.iter().for_each(|record| contacts.take(list, &record));
+                let Some((file, mut pieces)) = ahead.pop_front() else { break };
+                let mut name = file.name.clone();
+                while !found.is_replaced(&name)
+                    && let Ok(piece) = pieces.recv()
+                {
+                    match piece {
+                        Piece::Flows(records) => {
+                            match (found.take(&name, records), question, &mut foremost) {
+                                (records, Question::Hunt { list, .. }, _) => {
+                                    records.iter().for_each(|record| contacts.take(list, &record));
+                                }
+                                (records, _, Some(foremost)) => foremost.take(records),
+                                (records, ..) => take(Some(Piece::Flows(records)), progress)?,
+                            }
                         }
-                        (piece, _) => take(Some(piece), progress)?,
-                    }
-                    if contacts.count() > HELD_CONTACTS {
-                        hand_over(&mut contacts, |piece| take(Some(piece), progress))?;
+                        unread => match found.turn_from(objects, &name) {
+                            Some(merged) => {
+                                let found;
+                                ((found, pieces), name) = (bounded(1), merged.name.clone());
+                                scope.spawn(move || scan.file(objects, &merged, &found));
+                            }
+                            None => take(Some(unread), progress)?,
+                        },
                     }
                 }
-                progress.done += bytes;
+                contacts.settle(starts.next().unwrap_or(Time::MAX));
+                if contacts.count() > HELD_CONTACTS {
+                    hand_over(&mut contacts, |piece| take(Some(piece), progress))?;
+                }
+                progress.done += file.name.bytes;
                 take(None, progress)?;
+            }
+            for records in foremost.map(Foremost::finish).unwrap_or_default() {
+                take(Some(Piece::Flows(records)), progress)?;
             }
             hand_over(&mut contacts, |piece| take(Some(piece), progress))
         }))
@@ -108,6 +150,6 @@ fn hand_over(
     contacts: &mut Contacts,
     take: impl FnMut(Piece) -> ControlFlow<()>,
 ) -> ControlFlow<()> {
-    let contacts = std::mem::take(contacts).into_parts();
+    let contacts = contacts.take_parts();
     contacts.chunks(PIECE_CONTACTS).map(|some| Piece::Contacts(some.into())).try_for_each(take)
 }

@@ -7,26 +7,31 @@ use seine_inquiry::{Filter, Piece, Question, Unread};
 use seine_lists::List;
 use seine_model::Addr;
 
+use super::foremost::Cutoff;
 use super::plan::File;
 use crate::Error;
 use crate::file::{End, Group, Reader, Rows};
 use crate::objects::Objects;
 
-const PIECE_BYTES: usize = 512 << 10;
+pub(super) const PIECE_BYTES: usize = 512 << 10;
 
 pub(super) struct Scan<'a> {
     filter: &'a Filter,
     feed: Option<&'a List>,
+    pub cutoff: Cutoff,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(question: &'a Question) -> Self {
         let feed = if let Question::Hunt { list, .. } = question { Some(list) } else { None };
-        Self { filter: question.filter(), feed }
+        Self { filter: question.filter(), feed, cutoff: Cutoff::new(question) }
     }
 
     /// It stops once nobody takes its pieces.
     pub fn file(&self, objects: &Objects, file: &File, found: &Sender<Piece>) {
+        if !self.cutoff.admits(file.name.span().start, file.name.span().end) {
+            return;
+        }
         let mut packer = Packer::default();
         let unread = |error: Error| {
             found.send(Piece::Unread(Unread { why: error.to_string(), span: file.name.span() }))
@@ -40,7 +45,10 @@ impl<'a> Scan<'a> {
                 let mut sent = Ok(());
                 let read = self.rows(&mut group).and_then(|rows| {
                     group.records(&rows, |record| {
-                        if sent.is_ok() && self.filter.passes(&record) {
+                        if sent.is_ok()
+                            && self.cutoff.admits(record.start, record.start)
+                            && self.filter.passes(&record)
+                        {
                             packer.push(&record);
                             if packer.bytes() > PIECE_BYTES {
                                 sent = found.send(in_order(std::mem::take(&mut packer)));
@@ -60,7 +68,9 @@ impl<'a> Scan<'a> {
     fn rows(&self, group: &mut Group) -> Result<Rows, Error> {
         let Filter { host, peer, name, .. } = self.filter;
         let (span, mut rows) = (group.span(), Rows::NONE);
-        if !self.filter.meets(*span.start(), *span.end()) {
+        if !self.filter.meets(*span.start(), *span.end())
+            || !self.cutoff.admits(*span.start(), *span.end())
+        {
             return Ok(rows);
         }
         for [client, server] in [[host, peer], [peer, host]] {

@@ -71,7 +71,7 @@ fn a_deleted_file_is_named_and_a_damaged_one_is_not_merged_away() {
 #[test]
 fn a_damaged_or_lost_log_is_made_up_from_the_files() {
     let damages: [fn(&Site); 2] = [
-        |site| fs::write(site.path(site.keys(LOG).last().unwrap()), "").unwrap(),
+        |site| fs::write(site.path(site.entries().last().unwrap()), "").unwrap(),
         |site| fs::remove_dir_all(site.path(LOG)).unwrap(),
     ];
     for damage in damages {
@@ -87,12 +87,12 @@ fn a_damaged_or_lost_log_is_made_up_from_the_files() {
 #[test]
 fn a_later_format_is_refused_and_left_alone() {
     let (site, _) = three_files();
-    let rest = r#""format":2,"entry":[]}"#;
+    let rest = r#""format":3,"entry":[]}"#;
     let entry = format!(r#"{{"checksum":"{:08x}",{rest}"#, crc32fast::hash(rest.as_bytes()));
-    fs::write(site.path(site.keys(LOG).last().unwrap()), entry).unwrap();
+    fs::write(site.path(site.entries().last().unwrap()), entry).unwrap();
     let refusal = site.archiver().save(ONE_SHARD, &minutes(0, 3..4)).unwrap_err().to_string();
     assert!(
-        refusal.ends_with("has format 2, which only a later version of Seine reads"),
+        refusal.ends_with("has format 3, which only a later version of Seine reads"),
         "{refusal}"
     );
 }

@@ -39,8 +39,11 @@ fn settle(site: &Site, archive: &mut Archive) {
 
 /// What a search finds now is just what the coverage says, and no search of the folder finds a record twice.
 fn check(site: &Site) -> [u64; 2] {
-    let coverage =
-        crate::log::Log::new(site.objects.clone()).newest().unwrap().state.coverage(TWO_SHARDS);
+    let coverage = crate::log::Log::new(site.objects.clone())
+        .newest()
+        .unwrap()
+        .state
+        .coverage(&TWO_SHARDS.into());
     let reached =
         [0, 1].map(|it| coverage.progress(it).map_or(0, |end| (end - NOON) / SECOND / 60));
     let (found, covered) = site.all();

@@ -65,6 +65,10 @@ impl Site {
         self.objects.list(folder, "").unwrap().into_iter().map(|(key, _)| key).collect()
     }
 
+    fn entries(&self) -> Vec<String> {
+        self.keys(crate::log::LOG).into_iter().filter(|key| key.ends_with(".json")).collect()
+    }
+
     fn path(&self, key: &str) -> PathBuf {
         self.folder.path().join(key)
     }
@@ -72,7 +76,7 @@ impl Site {
 
 fn search(searcher: &Searcher, filter: Filter) -> (Vec<String>, Covered) {
     let (mut found, mut covered) = (Vec::new(), Covered::default());
-    let searched = searcher.search(&Question::Flows { filter, newest_first: false }, |piece, _| {
+    let searched = searcher.search(&Question::Flows { filter, only: None }, |piece, _| {
         match piece {
             Some(Piece::Covered(it)) => covered = it,
             Some(Piece::Unread(unread)) => covered.add_unread(unread),

@@ -87,7 +87,9 @@ fn a_hunt_finds_each_host_that_reached_an_entry() {
     let (mut expected, mut found) = (Contacts::default(), Contacts::default());
     deliveries.iter().flat_map(|it| it.records.iter()).for_each(|it| expected.take(&list, &it));
     let service = Service::new(site.archiver().searcher());
-    for piece in ask(&service, 1, &Question::Hunt { filter: Filter::default(), list }) {
+    for piece in
+        ask(&service, 1, &Question::Hunt { filter: Filter::default(), list, by_port: false })
+    {
         if let Piece::Contacts(contacts) = piece {
             contacts.into_iter().for_each(|contact| found.add(contact));
         }
@@ -102,7 +104,7 @@ fn an_asker_that_stands_still_holds_up_neither_commits_nor_other_askers() {
     let (site, deliveries) = large();
     let mut archive = site.archiver();
     let service = Service::new(archive.searcher());
-    let all = Question::Flows { filter: Filter::default(), newest_first: true };
+    let all = Question::Flows { filter: Filter::default(), only: None };
     let send = |inquiry, step| {
         Reply::decode(&service.answer(&Request { inquiry, step }.encode())).unwrap().page
     };
@@ -112,7 +114,6 @@ fn an_asker_that_stands_still_holds_up_neither_commits_nor_other_askers() {
     archive.save(ONE_SHARD, &more).unwrap();
     let flows = |piece| if let Piece::Flows(records) = piece { Some(records) } else { None };
     let found = Vec::from_iter(ask(&service, 2, &all).into_iter().filter_map(flows));
-    assert_eq!(found[0].len(), more[0].records.len());
     let mut found = Vec::from_iter(found.iter().flat_map(|records| records.iter().map(line)));
     found.sort();
     assert!(found == lines(deliveries.iter().chain(&more)));

@@ -1,5 +1,4 @@
 use super::*;
-use crate::log::LOG;
 use crate::names::{FLOWS, RETIRED};
 
 #[test]
@@ -18,7 +17,7 @@ fn records_go_after_their_retention_and_the_coverage_says_so() {
     site.wait(4 * HOUR);
     assert_eq!(archive.tidy(retention).unwrap(), crate::Holdings::default());
     assert_eq!([site.keys(FLOWS), site.keys(RETIRED)], [[""; 0]; 2]);
-    assert!(site.keys(LOG).len() <= 8);
+    assert!(site.entries().len() <= 8);
     // What is gone does not come back with a replay.
     site.archiver().save(ONE_SHARD, &minutes(0, 0..11)).unwrap();
     assert_eq!(site.all().0, lines(&minutes(0, 10..11)));

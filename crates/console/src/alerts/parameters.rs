@@ -18,7 +18,7 @@ pub(crate) fn read_filter<'a>(
             match name.as_str() {
                 "rule" => filter.rules.extend(value.split(',').map(String::from)),
                 "subject" if filter.subject != Default::default() => Err("give it once")?,
-                "subject" => filter.subject = value.parse()?,
+                "subject" => filter.subject = with_pluses(value).parse()?,
                 "client" => once(&mut filter.client, read_hosts(value)?)?,
                 "server" => once(&mut filter.server, read_hosts(value)?)?,
                 "port" => once(&mut filter.port, value.trim().parse()?)?,
@@ -33,6 +33,14 @@ pub(crate) fn read_filter<'a>(
         set().map_err(|why: String| format!("{name}: {why}"))?;
     }
     Ok((filter, Period { since, until }))
+}
+
+/// A plus that was not escaped arrives as a blank, which would part a Community ID into words.
+fn with_pluses(text: &str) -> String {
+    const ID_BYTES: usize = 30;
+    let pieces = text.match_indices("1:").filter_map(|(at, _)| text.get(at..at + ID_BYTES));
+    let ids = pieces.filter_map(|piece| Some((piece, crate::read_community_id(piece).ok()?)));
+    ids.fold(text.into(), |text, (piece, id)| text.replace(piece, &id))
 }
 
 fn once<T>(place: &mut Option<T>, value: T) -> Result<(), &'static str> {

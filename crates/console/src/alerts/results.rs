@@ -36,6 +36,12 @@ pub enum SearchError {
     NoIncident(seine_incidents::Id),
     #[error("the incident {0} names no address or domain; give the host of one of its alerts")]
     NamesNoHost(seine_incidents::Id),
+    #[error(
+        "the log has no alert of the incident {0} that tells which flows are its own; give a host"
+    )]
+    HasNoAlert(seine_incidents::Id),
+    #[error("these flows are of several zones, such as {} and {}; give one", .0[0], .0[1])]
+    SeveralZones([u32; 2]),
     #[error(transparent)]
     Refused(#[from] seine_incidents::Refusal),
     #[error(transparent)]

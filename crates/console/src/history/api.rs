@@ -5,13 +5,15 @@ use std::ops::ControlFlow;
 
 use hyper::header::{CONTENT_DISPOSITION, HeaderValue};
 use seine_cluster::read_hosts;
-use seine_inquiry::Question;
+use seine_inquiry::{Only, Question};
 use seine_node::timers::ELECTED_WITHIN;
 use seine_node::{Access, Historian, Patience};
 use serde_json::{Value, json};
 
 use super::overview::overview;
-use super::{Asked, Evidence, Findings, read_community_id, read_name, shown_coverage};
+use super::{
+    Asked, Evidence, Findings, read_community_id, read_name, shown_coverage, shown_exactly,
+};
 use crate::SearchError;
 use crate::alerts::StillAsked;
 use crate::http::{HISTORY_PATH, Reply, TEXT, json, reply};
@@ -43,7 +45,8 @@ impl Request {
             Some("evidence") => Want::Evidence,
             _ => return Ok(None),
         };
-        let mut request = Self { want, asked: Asked::default(), limit: DEFAULT_LIMIT };
+        let asked = Asked { is_evidence: want == Want::Evidence, ..Asked::default() };
+        let mut request = Self { want, asked, limit: DEFAULT_LIMIT };
         let pairs: Vec<(String, String)> = serde_urlencoded::from_str(query).unwrap_or_default();
         let mut given = BTreeSet::new();
         for (name, value) in &pairs {
@@ -61,7 +64,7 @@ impl Request {
     }
 
     fn set(&mut self, name: &str, value: &str) -> Result<(), String> {
-        let Asked { filter, period, incident } = &mut self.asked;
+        let Asked { filter, period, incident, .. } = &mut self.asked;
         match name {
             "host" => filter.host = Some(read_hosts(value)?),
             "peer" => filter.peer = Some(read_hosts(value)?),
@@ -86,33 +89,34 @@ impl Request {
         let patience = || Patience::silent(ELECTED_WITHIN);
         let mut historian = Historian::connect(access, patience())?;
         let (filter, incident) = self.asked.in_cluster(access, patience)?;
-        let most = match self.want {
-            Want::Flows => self.limit,
-            Want::Host => OVERVIEW_RECORDS,
-            Want::Evidence => Evidence::MOST_RECORDS,
+        let most = if self.want == Want::Host { OVERVIEW_RECORDS } else { self.limit };
+        let question = match self.want {
+            Want::Evidence => Evidence::question(&filter),
+            _ => Question::Flows { filter: filter.clone(), only: Some(Only::Newest(most + 1)) },
         };
-        let newest_first = self.want != Want::Evidence;
-        let (mut findings, mut is_whole) = (Findings::default(), true);
-        historian.ask(
-            &Question::Flows { filter: filter.clone(), newest_first },
-            &mut |piece, _| {
-                is_whole = findings.take(piece, most).is_continue() && still_asked().is_ok();
-                if is_whole { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            },
-        )?;
+        let mut findings = Findings::default();
+        historian.ask(&question, &mut |piece, _| {
+            _ = findings.take(piece, usize::MAX);
+            still_asked().map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        })?;
+        still_asked()?;
         if self.want == Want::Evidence {
-            let (incident, findings) = (incident.as_ref(), &findings);
             let mut reply =
-                reply(TEXT, Evidence { filter: &filter, incident, findings, is_whole }.to_string());
+                reply(TEXT, Evidence::new(&filter, incident.as_ref(), &findings)?.to_string());
             let download = HeaderValue::from_static("attachment; filename=evidence.txt");
             reply.headers_mut().insert(CONTENT_DISPOSITION, download);
             return Ok(reply);
         }
         let records = findings.records();
-        let mut answer = match filter.host.filter(|_| self.want == Want::Host) {
-            Some(host) => overview(&host, &records, &findings.covered, is_whole),
-            None => json!({}),
-        };
+        let (rest, records) = records.split_at(records.len().saturating_sub(most));
+        let is_whole = rest.is_empty();
+        let mut answer = json!({});
+        if let Some(host) = filter.host.filter(|_| self.want == Want::Host) {
+            answer = overview(&host, records, &findings.covered, is_whole);
+            answer["zone"] = findings.only_zone()?.into();
+        }
+        // Stored times have whole microseconds.
+        answer["rest_until"] = rest.last().map(|it| shown_exactly(it.start + 1000)).into();
         let newest = records.iter().rev().take(self.limit);
         answer["flows"] = newest.filter_map(|it| it.eve_json().parse::<Value>().ok()).collect();
         answer["whole"] = is_whole.into();

@@ -1,10 +1,12 @@
 //! A question about flows, as people put it.
 
-use seine_incidents::{Actor, Id, Incident, Selection};
+use seine_cluster::Search;
+use seine_incidents::{Actor, Id, Incident, Selection, Side};
 use seine_inquiry::Filter;
-use seine_model::{Hosts, SECOND, Time};
-use seine_node::{Access, Client, Desk, Patience};
+use seine_model::{Alert, SECOND, Time};
+use seine_node::{Access, Alerts, Client, Desk, Patience};
 
+use super::scope;
 use crate::{Period, SearchError};
 
 /// An incident is first seen when a threshold is passed, and what it led to comes after its last attempt.
@@ -16,6 +18,8 @@ pub struct Asked {
     pub filter: Filter,
     pub period: Period,
     pub incident: Option<Id>,
+    /// It leaves the house, so of an incident's host it has only the flows that the alerts are about.
+    pub is_evidence: bool,
 }
 
 impl Asked {
@@ -40,30 +44,70 @@ impl Asked {
         let selection = Selection { id: Some(id), ..Selection::default() };
         let listing = Desk::connect(access, patience())?.incidents(selection, present)?;
         let incident = listing.incidents.into_iter().next().ok_or(SearchError::NoIncident(id))?;
-        Ok((checked(of_incident(&incident, filter)?)?, Some(incident)))
+        let is_told = filter.host.is_some() || filter.name.is_some();
+        let own = match &incident.actor {
+            Actor::Hosts(hosts) if self.is_evidence && filter.host.is_none() => {
+                let mut among = Vec::new();
+                each_alert(access, id, patience(), |alert| {
+                    let new = Vec::from_iter(
+                        scope::of_host(*hosts, alert).into_iter().filter(|it| !among.contains(it)),
+                    );
+                    among.extend(new);
+                    true
+                })?;
+                (!among.is_empty()).then_some(()).ok_or(SearchError::HasNoAlert(id))?;
+                Filter { host: Some(*hosts), among, ..Filter::default() }
+            }
+            Actor::Hosts(hosts) => Filter { host: Some(*hosts), ..Filter::default() },
+            Actor::Crowd { .. } => {
+                let mut target = Err(SearchError::HasNoAlert(id));
+                each_alert(access, id, patience(), |alert| {
+                    target = scope::of_target(alert).ok_or(SearchError::NamesNoHost(id));
+                    false
+                })?;
+                let target =
+                    target.or_else(|why| if is_told { Ok(Filter::default()) } else { Err(why) })?;
+                Filter {
+                    port: target.port.filter(|_| self.is_evidence && filter.host.is_none()),
+                    ..target
+                }
+            }
+        };
+        Ok((checked(of_incident(&incident, own, filter))?, Some(incident)))
     }
 }
 
+/// For as long as `take` wants more.
+fn each_alert(
+    access: &Access,
+    id: Id,
+    patience: Patience,
+    mut take: impl FnMut(&Alert) -> bool,
+) -> Result<(), SearchError> {
+    let subject = id.to_string().parse().expect("an id is a subject");
+    let filter = seine_cluster::Filter { subject, ..Default::default() };
+    let search = Search { filter, want: seine_cluster::Want::NewestFirst, ..Search::all_from(0) };
+    // A user may be named like the id.
+    let is_its = |it: &Alert| Side::of(it).any(|(_, actor)| actor.id(it.endpoints.zone) == id);
+    let mut log = Alerts::search(access, search, true, patience)?;
+    while let Some(page) = log.next_page()?
+        && page.iter().map(|saved| &saved.alert).filter(|it| is_its(it)).all(&mut take)
+    {}
+    Ok(())
+}
+
 /// What was given beside it stays.
-fn of_incident(incident: &Incident, given: Filter) -> Result<Filter, SearchError> {
-    let (host, name) = match &incident.actor {
-        Actor::Hosts(hosts) => (Some(*hosts), None),
-        Actor::Crowd { subject, .. } => match subject.split(' ').find_map(Hosts::read) {
-            None => {
-                let name = read_name(subject).ok().filter(|name| name.contains('.'));
-                (None, Some(name.ok_or(SearchError::NamesNoHost(incident.id))?))
-            }
-            victim => (victim, None),
-        },
-    };
-    Ok(Filter {
-        host: given.host.or(host),
-        name: given.name.or(name),
+fn of_incident(incident: &Incident, own: Filter, given: Filter) -> Filter {
+    Filter {
+        host: given.host.or(own.host),
+        name: given.name.or(own.name),
+        port: given.port.or(own.port),
+        among: own.among,
         zone: given.zone.or(Some(incident.zone)),
         since: given.since.or(Some(incident.first_seen.saturating_sub(AROUND_AN_INCIDENT))),
         until: given.until.or(Some(incident.last_seen.saturating_add(AROUND_AN_INCIDENT))),
         ..given
-    })
+    }
 }
 
 fn checked(filter: Filter) -> Result<Filter, SearchError> {

@@ -5,24 +5,53 @@ use std::fmt::{self, Write};
 
 use seine_history::{Record, eve_timestamp, protocol_name};
 use seine_incidents::Incident;
-use seine_inquiry::{Filter, is_answered};
+use seine_inquiry::{Filter, Only, Question, is_answered};
+use seine_model::Time;
 
-use super::{Findings, shown_ends};
-use crate::ShownIncident;
+use super::{Findings, shown_ends, shown_exactly};
+use crate::{SearchError, ShownIncident};
+
+const MOST_RECORDS: usize = 100_000;
 
 pub struct Evidence<'a> {
-    pub filter: &'a Filter,
-    pub incident: Option<&'a Incident>,
-    pub findings: &'a Findings,
-    /// Otherwise the search was ended after [`Self::MOST_RECORDS`].
-    pub is_whole: bool,
+    filter: &'a Filter,
+    incident: Option<&'a Incident>,
+    findings: &'a Findings,
+    pub records: Vec<Record<'a>>,
+    /// The start of the first record that it leaves out.
+    pub rest_from: Option<Time>,
 }
 
-impl Evidence<'_> {
-    pub const MOST_RECORDS: usize = 100_000;
+/// A spreadsheet may begin a cell at any sign, and take what follows for a formula.
+fn plain(name: &str) -> String {
+    let shown = |byte: u8| match byte {
+        b'a'..=b'z' | b'0'..=b'9' | b'.' | b'-' | b'_' | b'\\' => char::from(byte).to_string(),
+        _ => format!("\\x{byte:02x}"),
+    };
+    name.bytes().map(shown).collect()
+}
+
+impl<'a> Evidence<'a> {
+    pub fn question(filter: &Filter) -> Question {
+        Question::Flows { filter: filter.clone(), only: Some(Only::First(MOST_RECORDS + 1)) }
+    }
+
+    /// From the answer to that.
+    pub fn new(
+        filter: &'a Filter,
+        incident: Option<&'a Incident>,
+        findings: &'a Findings,
+    ) -> Result<Self, SearchError> {
+        findings.only_zone()?;
+        let mut records = findings.records();
+        let rest_from = records.get(MOST_RECORDS).map(|it| it.start);
+        records.truncate(MOST_RECORDS);
+        Ok(Self { filter, incident, findings, records, rest_from })
+    }
 
     fn heading(&self, records: &[Record]) -> Result<String, fmt::Error> {
-        let (mut text, Filter { host, peer, port, name, .. }) = (String::new(), self.filter);
+        let (mut text, Filter { host, peer, port, name, community_id, .. }) =
+            (String::new(), self.filter);
         writeln!(text, "Evidence from flow records. All times are UTC.")?;
         if let Some(incident) = self.incident.cloned().map(ShownIncident::from) {
             let ShownIncident { id, rules, attempts, first_seen, last_seen, .. } = incident;
@@ -36,7 +65,17 @@ impl Evidence<'_> {
             host.map(|it| format!("Host: {it}")),
             peer.map(|it| format!("Peer: {it}")),
             port.map(|it| format!("Server's port: {it}")),
-            name.as_ref().map(|it| format!("Name: {it:?}")),
+            name.as_ref().map(|it| format!("Name: \"{}\"", plain(it))),
+            community_id.as_ref().map(|it| format!("Community ID: {it}")),
+            records
+                .first()
+                .map(|it| it.ends.zone)
+                .or(self.filter.zone)
+                .filter(|&it| it != 0)
+                .map(|it| format!("Zone: {it}")),
+            self.filter.answered.then(|| "Only answered flows".into()),
+            (!self.filter.among.is_empty())
+                .then(|| "Only flows of the kinds that its alerts name".into()),
         ];
         parts.iter().flatten().try_for_each(|part| writeln!(text, "{part}"))?;
         let answered = records.iter().filter(|record| is_answered(record)).count();
@@ -46,15 +85,21 @@ impl Evidence<'_> {
             "Records: {}, answered: {answered}, destinations: {servers}",
             records.len()
         )?;
-        if !self.is_whole {
-            writeln!(text, "These are only the first; the span has more.")?;
+        if let Some(time) = self.rest_from {
+            writeln!(
+                text,
+                "These are only the first; the others began at {} or later.",
+                shown_exactly(time)
+            )?;
         }
         writeln!(
             text,
             "The source of a flow that was not an answered TCP connection may be forged."
         )?;
         let mut covered = self.findings.covered.clone();
+        covered.narrow(0..self.rest_from.unwrap_or(Time::MAX));
         covered.unread.clear();
+        covered.waits_for.clear();
         covered.gaps.iter_mut().for_each(|gap| gap.tap.clear());
         writeln!(text, "{covered}")?;
         Ok(text)
@@ -64,8 +109,8 @@ impl Evidence<'_> {
 /// Comments, and then a table with tabs.
 impl fmt::Display for Evidence<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let records = self.findings.records();
-        self.heading(&records)?.lines().try_for_each(|line| writeln!(f, "# {line}"))?;
+        let records = &self.records;
+        self.heading(records)?.lines().try_for_each(|line| writeln!(f, "# {line}"))?;
         writeln!(
             f,
             "start\tend\tprotocol\tsource\tdestination\toutcome\tpackets_sent\tbytes_sent\tpackets_back\tbytes_back"
@@ -79,4 +124,12 @@ impl fmt::Display for Evidence<'_> {
             writeln!(f, "{}\t{}\t{}\t{}", sent.packets, sent.bytes, back.packets, back.bytes)
         })
     }
+}
+
+#[test]
+fn no_sign_in_a_name_can_begin_a_cell() {
+    assert_eq!(
+        plain("<b>,=1+2;\"\t @x-1.com"),
+        r"\x3cb\x3e\x2c\x3d1\x2b2\x3b\x22\x09\x20\x40x-1.com"
+    );
 }

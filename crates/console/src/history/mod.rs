@@ -4,17 +4,20 @@ mod api;
 mod asked;
 mod evidence;
 mod overview;
+mod scope;
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use seine_history::{Packed, Record, eve_timestamp};
 use seine_inquiry::{Covered, Piece, explain};
-use seine_model::{Addr, proto};
+use seine_model::{Addr, Time, proto};
 use serde_json::{Value, json};
 
 pub(crate) use self::api::Request;
 pub use self::asked::{Asked, read_community_id, read_name};
 pub use self::evidence::Evidence;
+use crate::SearchError;
 
 /// What has come of an answer.
 #[derive(Default)]
@@ -46,6 +49,17 @@ impl Findings {
         records
     }
 
+    /// The same address in two zones is two customers, whom no page or report may mix.
+    pub fn only_zone(&self) -> Result<u32, SearchError> {
+        let zones =
+            BTreeSet::from_iter(self.flows.iter().flat_map(Packed::iter).map(|it| it.ends.zone));
+        match Vec::from_iter(zones)[..] {
+            [] => Ok(0),
+            [zone] => Ok(zone),
+            [first, second, ..] => Err(SearchError::SeveralZones([first, second])),
+        }
+    }
+
     pub fn forget_records(&mut self) {
         (self.flows, self.count) = Default::default();
     }
@@ -61,6 +75,11 @@ pub fn shown_ends(record: &Record) -> [String; 2] {
         _ => addr.to_string(),
     };
     [shown(ends.client, ends.client_port), shown(ends.server, ends.server_port)]
+}
+
+/// As `since` and `until` take it.
+pub fn shown_exactly(time: Time) -> String {
+    eve_timestamp(time).replace("+0000", "Z")
 }
 
 fn shown_coverage(covered: &Covered) -> Value {

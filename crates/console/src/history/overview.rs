@@ -1,7 +1,7 @@
 //! What a host's page shows: its flows over time, its peers and names, and who answered it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use seine_history::{Record, eve_timestamp, protocol_name};
 use seine_inquiry::{Covered, is_answered};
@@ -17,10 +17,20 @@ const LISTED: usize = 25;
 #[derive(Serialize)]
 struct Tally {
     key: String,
-    /// A long flow counts once for each five minutes.
     flows: u64,
     bytes: u64,
     first_seen: String,
+}
+
+/// For each record, the place of its flow's first one among them.
+fn firsts(records: &[Record]) -> Vec<usize> {
+    let mut latest = HashMap::new();
+    let first_of = |(at, record): (usize, &Record)| {
+        let first = latest.entry(record.ends).or_insert(at);
+        *first = if record.is_continued { *first } else { at };
+        *first
+    };
+    records.iter().enumerate().map(first_of).collect()
 }
 
 /// The records are in the order of their starts. If they are not all, the axis begins with them.
@@ -49,37 +59,50 @@ pub(super) fn overview(
     let step = (end - start).div_ceil(BARS);
     let bar_of = |time: Time| ((time / SECOND).clamp(start, end - 1) - start) / step;
     let mut bars = vec![[0_u64; 2]; bar_of(Time::MAX) as usize + 1];
-    for record in records {
+    let firsts = firsts(records);
+    for (_, record) in records.iter().enumerate().filter(|(at, _)| firsts[*at] == *at) {
         bars[bar_of(record.start) as usize][usize::from(!began(record))] += 1;
     }
     let sum = |each: &dyn Fn(&Record) -> u64| records.iter().map(each).fold(0, u64::saturating_add);
+    let flows = |is_meant: &dyn Fn(&Record) -> bool| {
+        BTreeSet::from_iter(records.iter().zip(&firsts).filter(|it| is_meant(it.0)).map(|it| it.1))
+            .len()
+    };
+    let heaviest = |key: &dyn Fn(&Record) -> Option<String>| heaviest(records, &firsts, key);
     json!({
         "records": records.len(),
-        "began": sum(&|it| began(it).into()),
-        "answered": sum(&|it| (began(it) && is_answered(it)).into()),
+        "began": flows(&began),
+        "got": flows(&|it| !began(it)),
+        "answered": flows(&|it| began(it) && is_answered(it)),
         "bytes_sent": sum(&|it| if began(it) { it.to_server } else { it.to_client }.bytes),
         "bytes_received": sum(&|it| if began(it) { it.to_client } else { it.to_server }.bytes),
         "plot": { "start_s": start, "step_s": step, "flows": bars },
-        "peers": heaviest(records, |it| Some(peer(it))),
-        "names": heaviest(records, name),
-        "answered_by": heaviest(records, service),
+        "peers": heaviest(&|it| Some(peer(it))),
+        "names": heaviest(&name),
+        "answered_by": heaviest(&service),
     })
 }
 
-fn heaviest(records: &[Record], key: impl Fn(&Record) -> Option<String>) -> Value {
-    let mut tallies = BTreeMap::<String, (u64, u64, Time)>::new();
-    for (record, key) in records.iter().filter_map(|it| Some((it, key(it)?))) {
-        let (flows, bytes, _) = tallies.entry(key).or_insert((0, 0, record.start));
-        *flows += 1;
+fn heaviest(
+    records: &[Record],
+    firsts: &[usize],
+    key: impl Fn(&Record) -> Option<String>,
+) -> Value {
+    let mut tallies = BTreeMap::<String, (BTreeSet<usize>, u64, Time)>::new();
+    for (record, first, key) in
+        records.iter().zip(firsts).filter_map(|(it, first)| Some((it, first, key(it)?)))
+    {
+        let (flows, bytes, _) = tallies.entry(key).or_insert((BTreeSet::new(), 0, record.start));
+        flows.insert(*first);
         *bytes =
             bytes.saturating_add(record.to_server.bytes).saturating_add(record.to_client.bytes);
     }
     let mut all = Vec::from_iter(tallies);
     all.sort_by_key(|(_, (_, bytes, _))| Reverse(*bytes));
     let total = all.len();
-    let tally = |(key, (flows, bytes, first))| Tally {
+    let tally = |(key, (flows, bytes, first)): (_, (BTreeSet<_>, _, _))| Tally {
         key,
-        flows,
+        flows: flows.len() as u64,
         bytes,
         first_seen: eve_timestamp(first),
     };

@@ -2,6 +2,7 @@
 
 pub(crate) mod absences;
 pub(crate) mod answers;
+mod away;
 pub(crate) mod clock;
 pub(crate) mod clock_trust;
 pub(crate) mod drain;

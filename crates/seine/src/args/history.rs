@@ -11,8 +11,9 @@ use seine_archive::{Place, Searcher};
 use seine_console::Asked;
 use seine_incidents::Incident;
 use seine_inquiry::{Covered, Filter, Piece, Progress, Question};
-use seine_node::Historian;
 use seine_node::timers::SAY_EVERY;
+use seine_node::{Client, Historian};
+use seine_rules::RuleSet;
 
 use super::{ANSWER_WITHIN, ClusterArgs, patience};
 use crate::commands::incidents::refusal;
@@ -42,6 +43,14 @@ impl HistoryArgs {
             None => asked.alone().map(|filter| (filter, None)),
         }
         .map_err(refusal)
+    }
+
+    /// The cluster's, if there is one to ask.
+    pub fn rules(&self) -> anyhow::Result<RuleSet> {
+        let Some(cluster) = self.cluster().filter(|_| self.archive.is_none()) else {
+            return Ok(RuleSet::default());
+        };
+        Ok(Client::connect(&cluster.access()?, patience(Some(ANSWER_WITHIN)))?.newest_rules()?.1)
     }
 
     /// `take` may write to the terminal, and returns whether it wants more.

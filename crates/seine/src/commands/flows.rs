@@ -5,6 +5,7 @@ use indicatif::HumanCount;
 use seine_cluster::read_hosts;
 use seine_console::{
     Asked, Evidence, Findings, Period, When, read_community_id, read_name, shown_ends,
+    shown_exactly,
 };
 use seine_history::{Record, eve_timestamp, protocol_name};
 use seine_incidents::Id;
@@ -12,6 +13,7 @@ use seine_inquiry::{Filter, Question};
 use seine_model::Hosts;
 
 use crate::args::{HistoryArgs, conclude};
+use crate::commands::incidents::refusal;
 use crate::output::print_table;
 
 const EXAMPLES: &str = "\
@@ -43,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     port: Option<u16>,
 
-    /// Only those in which DNS, TLS or HTTP showed this name, or one under it
+    /// Only those in which DNS, TLS, QUIC or HTTP showed this name, or one under it
     #[arg(long, value_name = "DOMAIN", value_parser = read_name)]
     name: Option<String>,
 
@@ -75,7 +77,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
 
-    /// Print text for an abuse report, with the coverage and without names
+    /// Print text for an abuse report, with the coverage and without names. Of an incident, it has only the flows that its alerts are about, unless you give --host
     #[arg(long, conflicts_with = "json")]
     evidence: bool,
 }
@@ -84,30 +86,37 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { host, peer, port, name, community_id, zone, answered, since, until, .. } = args;
     let filter =
         Filter { host, peer, port, name, community_id, zone, answered, ..Filter::default() };
-    let asked = Asked { filter, period: Period { since, until }, incident: args.incident };
+    let asked = Asked {
+        filter,
+        period: Period { since, until },
+        incident: args.incident,
+        is_evidence: args.evidence,
+    };
     let (filter, incident) = args.history.resolve(asked)?;
-    let question = Question::Flows { filter: filter.clone(), newest_first: false };
-    let (mut findings, mut count, mut is_whole) = (Findings::default(), 0, true);
+    let (mut findings, mut count, mut rest) = (Findings::default(), 0, String::new());
     if args.evidence {
-        args.history.ask(&question, |piece| {
-            is_whole = findings.take(Some(piece), Evidence::MOST_RECORDS).is_continue();
-            Ok(is_whole)
+        args.history.ask(&Evidence::question(&filter), |piece| {
+            Ok(findings.take(Some(piece), usize::MAX).is_continue())
         })?;
-        let evidence = Evidence {
-            filter: &filter,
-            incident: incident.as_ref(),
-            findings: &findings,
-            is_whole,
-        };
+        let evidence = Evidence::new(&filter, incident.as_ref(), &findings).map_err(refusal)?;
         io::stdout().write_all(evidence.to_string().as_bytes())?;
-        count = findings.records().len();
+        count = evidence.records.len();
+        rest = match evidence.rest_from {
+            None => rest,
+            Some(time) if Some(time) <= filter.since => {
+                ", and more were open then; narrow the search with --peer".into()
+            }
+            Some(time) => {
+                format!(", and the span has more; go on with --since {}", shown_exactly(time))
+            }
+        };
     } else {
         let mut print = |findings: &mut Findings| {
             let records = findings.records();
             count += records.len();
             print(&records, args.json).map(|()| findings.forget_records())
         };
-        args.history.ask(&question, |piece| {
+        args.history.ask(&Question::Flows { filter, only: None }, |piece| {
             if findings.take(Some(piece), SORTED_RECORDS).is_break() {
                 print(&mut findings)?;
             }
@@ -115,7 +124,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         })?;
         print(&mut findings)?;
     }
-    let rest = if is_whole { "" } else { ", and the span has more" };
     Ok(conclude(&format!("Records: {}{rest}", HumanCount(count as u64)), &findings.covered))
 }
 

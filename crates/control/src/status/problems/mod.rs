@@ -31,7 +31,7 @@ pub(crate) fn find(
     problems.extend(crate::time::drain::problems(status));
     pipeline::find(status, control, leader, &mut problems);
     let of_history =
-        status.history.iter().flat_map(|it| crate::archivers::problems(it, leader, now));
+        status.history.iter().flat_map(|it| crate::archivers::problems(control, it, leader, now));
     problems.extend(of_history);
     problems
 }

@@ -71,14 +71,14 @@ fn cases() -> [Case; 5] {
     let list =
         List::new(Entries { prefixes, domains: (5_000..10_000).map(rank).map(name).collect() });
     let (any, at) = (Filter::default, |addr| Some(Hosts::at(addr, None)));
-    let flows = |filter| Question::Flows { filter, newest_first: false };
+    let flows = |filter| Question::Flows { filter, only: None };
     let hour = Filter { since: Some(START), until: Some(START + 3600 * SECOND), ..any() };
     [
         ("one host's hour", flows(Filter { host: at(Synthetic::subscriber(1_000)), ..hour })),
         ("one rare peer", flows(Filter { peer: at(Synthetic::server(90_000, true)), ..any() })),
         ("one common peer", flows(Filter { peer: at(Synthetic::server(5_000, true)), ..any() })),
         ("one name", flows(Filter { name: Some(name(90_000)), ..any() })),
-        ("a feed of 10,000", Question::Hunt { filter: any(), list }),
+        ("a feed of 10,000", Question::Hunt { by_port: false, filter: any(), list }),
     ]
     .map(|(name, question)| Case { name, question, expected: 0.into() })
 }
