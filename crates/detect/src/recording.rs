@@ -13,6 +13,9 @@ pub(crate) type History<'a> = &'a mut dyn FnMut(&Record);
 /// It is there only while some rule or a history wants records.
 pub(crate) struct Recording {
     pub recorder: Recorder,
+    /// The history's, if it and the rules began to want records at different times.
+    /// Neither may get a packet from before its own start.
+    pub apart: Option<Recorder>,
     pub has_history: bool,
     has_rules: bool,
     /// The events that wait for their place among those of flows, latest first, each with its name.
@@ -21,8 +24,8 @@ pub(crate) struct Recording {
 
 impl Recording {
     pub fn new(recorder: Recorder, needs: &Needs) -> Box<Self> {
-        let has_rules = needs.events.contains(&EventKind::FlowEnded);
-        Box::new(Self { recorder, has_history: needs.history, has_rules, waiting: Vec::new() })
+        let (has_history, has_rules) = (needs.history, wants_events(needs));
+        Box::new(Self { recorder, apart: None, has_history, has_rules, waiting: Vec::new() })
     }
 
     /// For other rules from `now` on. A history that ends gets what has been counted so far.
@@ -32,19 +35,36 @@ impl Recording {
         now: Time,
         history: History,
     ) {
-        let mut recorder = own.take().map(|it| (it.recorder, it.has_history));
-        if let Some((recorder, true)) = recorder.as_mut().filter(|_| !needs.records()) {
-            recorder.finish(now, &mut |record, _| history(record));
+        let Some(earlier) = own.take() else {
+            *own = needs.records().then(|| Self::new(Recorder::new(secret), needs));
+            return;
+        };
+        let Self { recorder, apart, has_history, has_rules, .. } = *earlier;
+        if has_history && !needs.history {
+            apart.as_ref().unwrap_or(&recorder).show_open(now, &mut |record, _| history(record));
         }
-        if needs.records() {
-            *own =
-                Some(Self::new(recorder.map_or_else(|| Recorder::new(secret), |it| it.0), needs));
-        }
+        let (fresh, wants_events) = (|| Recorder::new(secret), wants_events(needs));
+        let (recorder, apart) = match (has_rules && wants_events, has_history && needs.history) {
+            (true, true) => (recorder, apart),
+            (true, false) => (recorder, needs.history.then(fresh)),
+            (false, true) if wants_events => (fresh(), Some(recorder)),
+            (false, true) => (apart.unwrap_or(recorder), None),
+            (false, false) => (fresh(), None),
+        };
+        *own = needs.records().then(|| Box::new(Self { apart, ..*Self::new(recorder, needs) }));
+    }
+
+    pub fn recorders(&mut self) -> impl Iterator<Item = &mut Recorder> {
+        std::iter::once(&mut self.recorder).chain(&mut self.apart)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.recorder.memory_bytes() + self.apart.as_ref().map_or(0, Recorder::memory_bytes)
     }
 
     /// Each of these three comes just before the same call of flows.
     pub fn burst(&mut self, burst: &Burst, span: Range<Time>, history: History) {
-        self.write(history, |recorder, out| recorder.burst(burst, span, out));
+        self.write(history, |recorder, out| recorder.burst(burst, span.clone(), out));
     }
 
     pub fn advance(&mut self, until: Time, history: History) {
@@ -52,14 +72,15 @@ impl Recording {
     }
 
     pub fn end_sources(&mut self, now: Time, has_ended: impl Fn(Stamp) -> bool, history: History) {
-        let has_ended = |source| has_ended(Stamp { time: now, source, tie: 0 });
+        let has_ended = &|source| has_ended(Stamp { time: now, source, tie: 0 });
         self.write(history, |recorder, out| recorder.end_sources(now, has_ended, out));
     }
 
-    fn write(&mut self, history: History, work: impl FnOnce(&mut Recorder, Out)) {
-        let before = self.waiting.len();
+    fn write(&mut self, history: History, work: impl Fn(&mut Recorder, Out)) {
+        let (before, is_shared) = (self.waiting.len(), self.has_history && self.apart.is_none());
+        self.apart.iter_mut().for_each(|it| work(it, &mut |record, _| history(record)));
         work(&mut self.recorder, &mut |record, first| {
-            if self.has_history {
+            if is_shared {
                 history(record);
             }
             if self.has_rules {
@@ -99,7 +120,11 @@ pub(crate) fn start_of(time: Time) -> Moment {
     Moment { time, cause: Stamp::default() }
 }
 
-fn event_of(record: &Record, first: Stamp) -> Event<'static> {
+fn wants_events(needs: &Needs) -> bool {
+    needs.events.contains(&EventKind::FlowEnded)
+}
+
+fn event_of(record: &Record, (first, flow_serial): (Stamp, u32)) -> Event<'static> {
     let data = EventData::FlowEnded {
         client_packets: record.to_server.packets as u32,
         server_packets: record.to_client.packets as u32,
@@ -110,7 +135,6 @@ fn event_of(record: &Record, first: Stamp) -> Event<'static> {
         goes_on: record.ending == Ending::Lasting,
         name: b"",
     };
-    let (moment, flow_serial) =
-        (Moment { time: record.due, cause: first }, (record.start / MS) as u32);
+    let moment = Moment { time: record.due, cause: first };
     Event { moment, endpoints: record.ends, flow_serial, is_unasked: false, data }
 }

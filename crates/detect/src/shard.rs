@@ -18,7 +18,7 @@ use crate::{Conversations, Detector, Grouper, Loss, Ranking, Slices};
 const VERSION: u8 = 4;
 /// In the place of the version, before a layer and its length as a `u64`.
 const LAYER: u8 = 0x80;
-/// The same after the layers, before the backlog and before the recorder, if it has them.
+/// The same after the layers, before the backlog and before each recorder, if it has them.
 const BACKLOG: u8 = 0x81;
 const RECORDER: u8 = 0x82;
 
@@ -147,8 +147,7 @@ impl Shard {
         self.rules.set_program(detector.program().clone(), from);
         self.flows.change_config(&detector.config);
         let needs = (detector.needs(), self.secret);
-        let is_last =
-            self.recording.as_ref().is_some_and(|it| it.has_history) && !needs.0.records();
+        let is_last = self.recording.as_ref().is_some_and(|it| it.has_history) && !needs.0.history;
         let backlog = &mut self.backlog;
         if is_last {
             backlog.get_or_insert_default().go_on_from(from);
@@ -160,7 +159,7 @@ impl Shard {
 
     /// Names the sources of the next span, by rank. Only records need that.
     pub fn set_taps(&mut self, names: &[String]) {
-        self.recording.iter_mut().for_each(|it| it.recorder.set_taps(names));
+        self.recording.iter_mut().flat_map(|it| it.recorders()).for_each(|it| it.set_taps(names));
     }
 
     /// A key that fires before this time can fire here again, which raises no alert twice.
@@ -258,7 +257,7 @@ impl Shard {
     }
 
     pub fn tally(&self) -> Tally {
-        let of_records = self.recording.as_ref().map_or(0, |it| it.recorder.memory_bytes());
+        let of_records = self.recording.as_ref().map_or(0, |it| it.memory_bytes());
         Tally {
             packets: self.applied.frames,
             checksum: self.applied.checksum,
@@ -322,7 +321,9 @@ impl Shard {
             put_length(&mut out, start);
         };
         self.backlog.iter().for_each(|it| part(BACKLOG, &|out| it.save(out)));
-        self.recording.iter().for_each(|it| part(RECORDER, &|out| it.recorder.save(out)));
+        let recorders =
+            self.recording.iter().flat_map(|it| [Some(&it.recorder), it.apart.as_ref()]);
+        recorders.flatten().for_each(|it| part(RECORDER, &|out| it.save(out)));
         out.push(VERSION);
         self.blind.save(&mut out);
         out.extend(
@@ -344,7 +345,7 @@ impl Shard {
         unread.is_empty().then_some(()).ok_or(ShardError::Malformed)?;
         let mut rest = &saved.rest[..];
         take_marked(&mut rest, BACKLOG, |mut part| Backlog::load(&mut part))?;
-        take_marked(&mut rest, RECORDER, Recorder::check)?;
+        while take_marked(&mut rest, RECORDER, Recorder::check)?.is_some() {}
         let try_rules = |program: Arc<Program>, secret, saved: &[u8]| {
             Local::check(program.clone(), saved).map(|()| Local::new(program, secret))
         };
@@ -358,10 +359,13 @@ impl Shard {
     ) -> Result<Self, ShardError> {
         let layers = take_layers(&mut bytes)?;
         let backlog = take_marked(&mut bytes, BACKLOG, |mut part| Backlog::load(&mut part))?;
-        let recorder = take_marked(&mut bytes, RECORDER, |part| Recorder::load(secret, part))?;
+        let mut recorder = || take_marked(&mut bytes, RECORDER, |it| Recorder::load(secret, it));
+        let (recorder, apart) = (recorder()?, recorder()?);
         let mut shard = Self::load_parts(detector, secret, (&layers, bytes), Local::load)?;
         shard.backlog = backlog.map(Box::new);
-        shard.recording.iter_mut().zip(recorder).for_each(|(it, saved)| it.recorder = saved);
+        if let Some((recording, recorder)) = shard.recording.as_mut().zip(recorder) {
+            (recording.recorder, recording.apart) = (recorder, apart);
+        }
         Ok(shard)
     }
 

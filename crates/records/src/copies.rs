@@ -40,6 +40,13 @@ fn is_recent(time: Time, now: Time) -> bool {
 }
 
 impl Copies {
+    /// For a flow with no recent packet.
+    #[inline(always)]
+    pub fn begin(&self, flow: &mut Flow) {
+        flow.set(bit::SHARED, false);
+        flow.logged = self.logged.wrapping_sub(FAR);
+    }
+
     /// Takes a packet at its side's present place.
     #[inline(always)]
     pub fn note(&mut self, flow: &mut Flow, sight: &Sight) {
@@ -53,8 +60,7 @@ impl Copies {
     pub fn is_copy(&mut self, table: &mut Table, slot: Slot, sight: &Sight) -> bool {
         let flow = &mut table[slot];
         if !is_recent(flow.last, sight.stamp.time) || !flow.has(bit::KNOWN) {
-            flow.set(bit::SHARED, false);
-            flow.logged = self.logged.wrapping_sub(FAR);
+            self.begin(flow);
         } else if flow.has(bit::SHARED) || flow.places[sight.side] != sight.place {
             return self.is_copy_elsewhere(table, slot, sight);
         }

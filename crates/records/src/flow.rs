@@ -5,9 +5,10 @@ use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 use seine_history::{Ending, LONGEST_WAIT, NameKind, Outcome};
-use seine_model::{Endpoints, Note, SECOND, SKEW, Stamp, Time, Tuple, Wide, proto, tcp};
+use seine_model::{Endpoints, MS, Note, SECOND, SKEW, Stamp, Time, Tuple, Wide, proto, tcp};
 use seine_protocols::Answer;
 
+use crate::text::Text;
 use crate::wheel::{tick_at_or_before, tick_from};
 
 /// The silence after which a flow is written that is closed, or a bare try of TCP, or an answered look-up.
@@ -81,17 +82,19 @@ pub struct Flow {
     pub armed: Time,
     pub start: Time,
     pub bytes: [u64; 2],
+    /// Its name, and then any addresses that DNS has answered, each after a space.
+    pub text: Text,
     pub packets: [u32; 2],
     /// Of each side's latest packet.
     pub places: [u16; 2],
     /// The number of its latest packet among the [copies](crate::copies)' log.
     pub logged: u32,
     pub tie: u32,
+    /// That of the connection, which all its records share.
+    pub serial: u32,
     pub state: [u8; 3],
     /// In this burst.
     pub is_stirred: bool,
-    /// Its name, and then any addresses that DNS has answered, each after a space.
-    pub text: Box<str>,
     pub tap: u16,
     pub last_tap: u16,
     pub rank: u16,
@@ -264,7 +267,7 @@ impl Flow {
     /// Gives the record of what it has had under another name.
     fn rename(&mut self, kind: NameKind, name: Box<str>) -> Option<Self> {
         let ended = if self.text.is_empty() { None } else { self.set_apart() };
-        self.text = name;
+        self.text = name.into();
         self.set(bit::NAME_KIND, false);
         self.set(u32::from(kind.bits()) << bit::NAME_KIND.trailing_zeros(), true);
         ended
@@ -309,7 +312,7 @@ impl Flow {
         let (own, other) = (ports[sight.side], ports[1 - sight.side]);
         let acknowledges = self.is_tcp() && sight.flags & tcp::ACK != 0;
         let mut answers = own < other && (own < FIRST_UNPRIVILEGED_PORT || acknowledges);
-        self.icmp_type = 0;
+        (self.icmp_type, self.serial) = (0, serial_at(sight.stamp.time));
         if let Some(&(_, answer, request)) = ECHOES.iter().find(|it| it.0 == self.key.proto) {
             answers = sight.flags == answer;
             self.icmp_type = if answers { request } else { sight.flags };
@@ -363,8 +366,14 @@ impl Flow {
     /// Keeps only what tells the copies of its last packets.
     pub fn forget(&mut self) {
         self.set_state(self.state() & (bit::SHARED | bit::APART));
-        self.text = Box::default();
+        self.text = Text::default();
     }
+}
+
+/// As detection numbers a flow that begins then.
+#[inline(always)]
+pub fn serial_at(time: Time) -> u32 {
+    (time / MS) as u32
 }
 
 pub fn turned(ends: Endpoints) -> Endpoints {

@@ -98,6 +98,10 @@ impl Recorder {
         let slot = self.table.find_or_add(&key, self.table.prefetch_index(&key));
         self.settle(slot, now, out);
         let sight = Sight { side, ..sight };
+        // Its fragments' copies are told in the flow without ports.
+        if !self.table[slot].has(bit::KNOWN) {
+            self.copies.begin(&mut self.table[slot]);
+        }
         match note {
             Some(Note::Head { flags, .. }) => self.count(slot, &Sight { flags, ..sight }, None),
             _ if self.table[slot].has(bit::KNOWN) => self.table[slot].add(&sight, own),

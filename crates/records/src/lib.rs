@@ -13,6 +13,7 @@ mod table;
 mod taps;
 #[cfg(test)]
 mod tests;
+mod text;
 mod wheel;
 
 use std::cell::RefCell;
@@ -35,8 +36,8 @@ const KEPT_SCRATCH: usize = 1 << 16;
 /// So many flows are loaded ahead of the one whose timer fires.
 const LOOK_AHEAD: usize = 12;
 
-/// Takes each record, with the stamp of its first packet.
-pub type Out<'a> = &'a mut dyn FnMut(&Record, Stamp);
+/// Takes each record, with the stamp of its first packet and the serial of its flow.
+pub type Out<'a> = &'a mut dyn FnMut(&Record, (Stamp, u32));
 
 pub struct Recorder {
     table: Table,
@@ -183,7 +184,7 @@ impl Recorder {
 
     #[inline]
     fn count(&mut self, slot: Slot, sight: &Sight, note: Option<Note>) {
-        if let Some(earlier) = self.table[slot].take(sight, note) {
+        if let Some(earlier) = self.table.edit(slot, |flow| flow.take(sight, note)) {
             // It waits, since the rules may have had later events than it would be.
             let slot = self.table.add_apart(earlier);
             self.arm(slot, sight.stamp.time);
@@ -193,20 +194,21 @@ impl Recorder {
     /// Writes what is due of a flow up to this time and at it, and forgets the flow if that is due.
     #[inline]
     fn settle(&mut self, slot: Slot, now: Time, out: Out) {
-        let flow = &mut self.table[slot];
-        if flow.armed > now {
+        if self.table[slot].armed > now {
             return;
         }
-        let armed = std::mem::take(&mut flow.armed);
-        while flow.has(bit::KNOWN)
-            && let (due, ending) = flow.due()
-            && due <= now
-        {
-            match flow.has_counts() {
-                true => write(flow, (due.max(armed), ending), &self.taps, out),
-                false => flow.forget(),
+        self.table.edit(slot, |flow| {
+            let armed = std::mem::take(&mut flow.armed);
+            while flow.has(bit::KNOWN)
+                && let (due, ending) = flow.due()
+                && due <= now
+            {
+                match flow.has_counts() {
+                    true => write(flow, (due.max(armed), ending), &self.taps, out),
+                    false => flow.forget(),
+                }
             }
-        }
+        });
     }
 
     /// Sees to it that the wheel visits a flow no later than it is due.
@@ -271,26 +273,18 @@ impl Recorder {
     /// earlier packets, and before any of that time.
     pub fn end_sources(&mut self, now: Time, has_ended: impl Fn(u16) -> bool, out: Out) {
         let ended = self.taps.among_ranked(has_ended);
-        self.write_all(now, |flow| ended[usize::from(flow.last_tap)], out);
-    }
-
-    /// The same for all flows.
-    pub fn finish(&mut self, now: Time, out: Out) {
-        self.write_all(now, |_| true, out);
-    }
-
-    fn write_all(&mut self, now: Time, is_meant: impl Fn(&Flow) -> bool, out: Out) {
         self.advance(now, out);
-        for flow in self.table.iter_mut().filter(|flow| flow.has_counts() && is_meant(flow)) {
-            let (due, ending) = flow.due();
-            let is_decided = due <= now || flow.has(bit::CLOSED | bit::APART);
-            write(
-                flow,
-                (now, if is_decided { ending } else { Ending::InputEnded }),
-                &self.taps,
-                out,
-            );
-        }
+        self.table.edit_each(|flow| {
+            if flow.has_counts() && ended[usize::from(flow.last_tap)] {
+                write_early(flow, now, &self.taps, out);
+            }
+        });
+    }
+
+    /// Gives what each flow would have then, if all sources ended. It goes on as if nobody had asked.
+    pub fn show_open(&self, now: Time, out: Out) {
+        let open = self.table.iter().filter(|flow| flow.has_counts());
+        open.for_each(|flow| write_early(&mut flow.clone(), now, &self.taps, out));
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -321,6 +315,12 @@ fn sight(arrival: &Arrival, gauge: Gauge, taps: &Taps) -> Sight {
     }
 }
 
+fn write_early(flow: &mut Flow, now: Time, taps: &Taps, out: Out) {
+    let (due, ending) = flow.due();
+    let is_decided = due <= now || flow.has(bit::CLOSED | bit::APART);
+    write(flow, (now, if is_decided { ending } else { Ending::InputEnded }), taps, out);
+}
+
 #[inline(never)]
 fn write(flow: &mut Flow, (due, ending): (Time, Ending), taps: &Taps, out: Out) {
     let count = |side: usize| Count { packets: flow.packets[side].into(), bytes: flow.bytes[side] };
@@ -341,6 +341,6 @@ fn write(flow: &mut Flow, (due, ending): (Time, Ending), taps: &Taps, out: Out) 
         name_kind: flow.name_kind(),
         answers,
     };
-    out(&record, Stamp { time: flow.start, source: flow.rank, tie: flow.tie });
+    out(&record, (Stamp { time: flow.start, source: flow.rank, tie: flow.tie }, flow.serial));
     flow.go_on(ending);
 }

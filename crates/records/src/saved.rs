@@ -5,13 +5,16 @@ use seine_protocols::HelloParts;
 
 use crate::Recorder;
 use crate::copies::Logged;
-use crate::flow::{Flow, bit};
+use crate::flow::{Flow, bit, serial_at};
 use crate::fragments::Datagram;
 
-const VERSION: u8 = 1;
+/// Version 1 had no serials.
+const VERSION: u8 = 2;
 /// Beside a flow's state.
 const WIDE: u32 = bit::ALL + 1;
 const IS_LOGGED: u32 = WIDE << 1;
+/// Without it, the serial is that of its record's start.
+const HAS_SERIAL: u32 = WIDE << 2;
 
 impl Recorder {
     pub fn save(&self, out: &mut Vec<u8>) {
@@ -55,6 +58,8 @@ impl Recorder {
         let (ends, back) = (flow.key.ends(), self.copies.logged.wrapping_sub(flow.logged));
         let (is_wide, is_logged) = (!Narrow::fits(&ends), back as usize <= self.copies.log.len());
         let bits = flow.state() | (u32::from(is_wide) * WIDE) | (u32::from(is_logged) * IS_LOGGED);
+        let has_serial = !flow.has_counts() || flow.serial != serial_at(flow.start);
+        let bits = bits | (u32::from(has_serial) * HAS_SERIAL);
         let [a, b, c, _] = bits.to_le_bytes();
         out.extend_from_slice(&[a, b, c, ends.proto, flow.icmp_type]);
         out.extend_from_slice(&{ flow.key.ports }.to_le_bytes());
@@ -71,6 +76,9 @@ impl Recorder {
         if flow.has_counts() {
             put(out, [flow.last - flow.start, flow.bytes[0], flow.bytes[1], flow.tie.into()]);
             put(out, [flow.tap, flow.last_tap, flow.rank].map(u64::from));
+        }
+        if has_serial {
+            put(out, [serial_at(self.now).wrapping_sub(flow.serial).into()]);
         }
         if is_logged {
             put(out, [back.into(), flow.places[0].into(), flow.places[1].into()]);
@@ -99,7 +107,7 @@ impl Recorder {
     }
 
     fn load_head(secret: u64, bytes: &mut &[u8]) -> Option<Self> {
-        (array(bytes)? == [VERSION]).then_some(())?;
+        matches!(array(bytes)?, [1..=VERSION]).then_some(())?;
         let mut loaded = Self { now: number(bytes)?, ..Self::new(secret) };
         let Self { now, taps, copies, datagrams, hellos, .. } = &mut loaded;
         let time = |bytes: &mut &[u8]| now.checked_sub(number(bytes)?);
@@ -156,6 +164,10 @@ impl Recorder {
             [flow.tap, flow.last_tap, flow.rank] = [number(bytes)?, number(bytes)?, number(bytes)?];
             (usize::from(flow.tap.max(flow.last_tap)) < self.taps.names.len()).then_some(())?;
         }
+        flow.serial = match bits & HAS_SERIAL {
+            0 => serial_at(if flow.has_counts() { flow.start } else { flow.last }),
+            _ => serial_at(self.now).wrapping_sub(number(bytes)?),
+        };
         let mut back = u32::MAX / 4;
         if bits & IS_LOGGED != 0 {
             (back, flow.places) = (number(bytes)?, [number(bytes)?, number(bytes)?]);

@@ -11,8 +11,6 @@ pub type Slot = u32;
 const LEAST_PLACES: usize = 16;
 /// A smaller table is never rebuilt.
 const LEAST_SPARSE_SLOTS: usize = 256;
-/// About what the allocator takes for the names, over all flows.
-const NAME_BYTES: usize = 16;
 
 pub struct Table {
     pub secret: u64,
@@ -21,12 +19,14 @@ pub struct Table {
     index: Vec<u64>,
     flows: Vec<Flow>,
     free: Vec<Slot>,
+    /// Of all flows' texts. They change only through [`Self::edit`].
+    pub text_bytes: usize,
 }
 
 impl Table {
     pub fn new(secret: u64) -> Self {
         let (index, flows, free) = (vec![0; LEAST_PLACES], Vec::new(), Vec::new());
-        Self { secret, seeds: split_mix(!secret), index, flows, free }
+        Self { secret, seeds: split_mix(!secret), index, flows, free, text_bytes: 0 }
     }
 
     #[inline(always)]
@@ -104,6 +104,7 @@ impl Table {
     /// No key leads to it.
     #[inline(always)]
     pub fn add_apart(&mut self, flow: Flow) -> Slot {
+        self.text_bytes += flow.text.heap_bytes();
         let Some(slot) = self.free.pop() else {
             self.flows.push(flow);
             return self.flows.len() as Slot - 1;
@@ -118,8 +119,17 @@ impl Table {
             return self.add_apart(flow);
         }
         let slot = self.find_or_add(&flow.key, self.hash(&flow.key) as u32);
-        self[slot] = flow;
+        self.edit(slot, |blank| *blank = flow);
         slot
+    }
+
+    #[inline(always)]
+    pub fn edit<T>(&mut self, slot: Slot, edit: impl FnOnce(&mut Flow) -> T) -> T {
+        let flow = &mut self.flows[slot as usize];
+        self.text_bytes -= flow.text.heap_bytes();
+        let outcome = edit(flow);
+        self.text_bytes += flow.text.heap_bytes();
+        outcome
     }
 
     #[cold]
@@ -163,8 +173,12 @@ impl Table {
         self.flows.iter().filter(|flow| flow.armed != 0)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Flow> {
-        self.flows.iter_mut().filter(|flow| flow.armed != 0)
+    pub fn edit_each(&mut self, mut edit: impl FnMut(&mut Flow)) {
+        for slot in 0..self.flows.len() as Slot {
+            if self[slot].armed != 0 {
+                self.edit(slot, &mut edit);
+            }
+        }
     }
 
     pub fn take_all(&mut self) -> impl Iterator<Item = Flow> + use<> {
@@ -174,7 +188,8 @@ impl Table {
 
     /// Room that no flow has had yet is not resident.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.flows[..]) + size_of_val(&self.index[..]) + self.len() * NAME_BYTES
+        let slots = size_of_val(&self.flows[..]) + size_of_val(&self.free[..]);
+        slots + size_of_val(&self.index[..]) + self.text_bytes
     }
 }
 

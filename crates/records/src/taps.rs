@@ -22,6 +22,9 @@ impl Taps {
     pub fn rank(&mut self, ranked: &[String], now: Time) {
         self.by_rank.iter().for_each(|&tap| self.names[usize::from(tap)].1 = now);
         if !self.by_rank.iter().map(|&tap| self.name(tap)).eq(ranked.iter().map(String::as_str)) {
+            // After a load nothing says that these were ranked, and no newcomer may get their numbers.
+            let known = self.names.iter_mut().skip(1).filter(|it| ranked.contains(&it.0));
+            known.for_each(|it| it.1 = now);
             self.by_rank = ranked.iter().map(|name| self.number(name, now)).collect();
         }
     }

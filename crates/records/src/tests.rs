@@ -38,17 +38,25 @@ fn segments(each: &[(Time, bool, u8)]) -> Vec<Seen> {
 }
 
 /// With an `rng`, in bursts of any length, and through checkpoints. Without, one by one on the general path.
-fn run<T>(seen: &[Seen], mut rng: Option<Rng>, mut show: impl FnMut(&Record) -> T) -> Vec<T> {
+fn run<T>(seen: &[Seen], rng: Option<Rng>, mut show: impl FnMut(&Record) -> T) -> Vec<T> {
+    run_with_serials(seen, rng, |record, _| show(record))
+}
+
+fn run_with_serials<T>(
+    seen: &[Seen],
+    mut rng: Option<Rng>,
+    mut show: impl FnMut(&Record, u32) -> T,
+) -> Vec<T> {
     let mut seen = seen.to_vec();
     seen.sort_by_key(|(packet, _)| packet.stamp);
     let taps = ["east", "north", "west"].map(String::from);
     let (mut recorder, mut shown, mut rest) = (Recorder::new(1), Vec::new(), &seen[..]);
     recorder.has_quiet_path = rng.is_some();
-    let out = &mut |record: &Record, first: Stamp| {
+    let out = &mut |record: &Record, (first, serial): (Stamp, u32)| {
         assert!(
             record.due > record.end && record.due - record.start <= seine_history::LONGEST_WAIT
         );
-        shown.push(((record.due, first, record.ends.client_port), show(record)));
+        shown.push(((record.due, first, record.ends.client_port), show(record, serial)));
     };
     while let [(first, _), ..] = rest {
         let first = first.stamp.time;
@@ -64,6 +72,8 @@ fn run<T>(seen: &[Seen], mut rng: Option<Rng>, mut show: impl FnMut(&Record) -> 
         }
         recorder.set_taps(&taps);
         recorder.burst(&burst, first..until, out);
+        let texts = recorder.table.iter().map(|flow| flow.text.heap_bytes());
+        assert_eq!(recorder.table.text_bytes, texts.sum::<usize>());
         if rng.as_mut().is_some_and(|rng| rng.u8(..8) == 0) {
             let mut saved = Vec::new();
             recorder.save(&mut saved);
@@ -72,7 +82,7 @@ fn run<T>(seen: &[Seen], mut rng: Option<Rng>, mut show: impl FnMut(&Record) -> 
         }
     }
     recorder.advance(Time::MAX / 2, out);
-    assert_eq!(recorder.table.len(), 0);
+    assert_eq!((recorder.table.len(), recorder.table.text_bytes), (0, 0));
     shown.sort_by_key(|it| it.0);
     shown.into_iter().map(|it| it.1).collect()
 }
@@ -168,6 +178,17 @@ fn a_packet_counts_once_wherever_it_is_seen_and_a_repeat_counts_again() {
         ),
     ] {
         assert_eq!(records(&seen, packets), once);
+    }
+}
+
+#[test]
+fn all_records_of_a_connection_have_its_serial_and_the_next_connection_another() {
+    let acks = (1..80).map(|nth| (nth * 10_000, true, tcp::ACK));
+    let each = Vec::from_iter(HANDSHAKE.into_iter().chain(acks).chain([(800_000, true, tcp::SYN)]));
+    for seed in 0..20 {
+        let serials = run_with_serials(&segments(&each), Some(Rng::with_seed(seed)), |_, it| it);
+        let after_start = serials.into_iter().map(|it| it.wrapping_sub((START / MS) as u32));
+        assert_eq!(Vec::from_iter(after_start), [0, 0, 0, 800_000]);
     }
 }
 
