@@ -250,6 +250,22 @@ impl Rows {
         }
     }
 
+    /// Drops a table's entries that have expired, and gives the rest to another table, which has none.
+    /// `lifetime` takes what an entry had.
+    pub fn hand_over(&mut self, [from, to]: [u64; 2], now: u64, lifetime: impl Fn(u64) -> u64) {
+        if !self.has_table(from) {
+            return;
+        }
+        let first = |it: &RowType| now.saturating_add(1).saturating_sub(it.lifetime);
+        self.retain(0..self.pages.all().len(), |it| {
+            Some(if it.table == from { first(it) } else { 0 })
+        });
+        for it in self.types.iter_mut().flatten().filter(|it| it.row_type.table == from) {
+            (it.row_type.table, it.row_type.lifetime) = (to, lifetime(it.row_type.lifetime));
+        }
+        self.shrink();
+    }
+
     /// Drops what has expired from this share of the pages, in turn, and goes on while that is much.
     pub fn sweep(&mut self, now: u64, share: f64) {
         let lives_from = |it: &RowType| Some(now.saturating_add(1).saturating_sub(it.lifetime));

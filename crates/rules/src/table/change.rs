@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use seine_model::{Addr, Time};
+use seine_rows::{Entry as Row, MOST_ITEMS};
 
 use super::entry::{amount_of, points};
 use super::key::may_be_digest;
 use super::record::{Cursor, WORD_BYTES};
 use super::saved::Loose;
-use super::{Entry, Family, Key, Schema, Spec, Tables};
+use super::{Entry, Family, Key, Schema, Spec, Tables, Window};
 use crate::subscriber::host;
 use crate::wire::{Buffer, Decoder, Padded, Repr, Texts, Word};
 
@@ -35,6 +36,11 @@ impl Tables {
             let is_changed = may_stay(spec) && !unchanged.contains(&spec.identity);
             heirs.get(&spec.lineage).copied().filter(|_| is_changed)
         };
+        let changed = || old.iter().filter_map(|spec| Some([spec, &new[heir(spec)?]]));
+        // A record takes six times the room of a row, so the keys of a flood stay where they are.
+        for specs in changed() {
+            self.unpack_if(old, specs[0], now, |row| !is_carried_as_it_lies(row, specs, now));
+        }
         let mut carried = Self::new(self.hasher);
         self.for_each_entry(
             old,
@@ -48,6 +54,14 @@ impl Tables {
                 }
             },
         );
+        for [old, new] in changed() {
+            let stays_forgettable = old.forget.amount <= new.forget.amount;
+            let lifetime = |had| match had < old.lifetime_ns && stays_forgettable {
+                true => new.shortest_life(),
+                false => new.lifetime_ns,
+            };
+            self.rows.hand_over([old.identity, new.identity], now, lifetime);
+        }
         let stored =
             |schema: &Schema, family: Box<Family>| {
                 let tables =
@@ -167,6 +181,9 @@ impl Tables {
     ) -> Vec<Self> {
         let (mut parts, mut texts) =
             (Vec::from_iter((0..parts).map(|_| Self::new(self.hasher))), Texts::default());
+        for spec in schema.iter().filter(|spec| is_chosen(spec)) {
+            self.unpack_if(schema, spec, now, |_| true);
+        }
         self.for_each_entry(schema, is_chosen, now, |spec, key, loose, end| {
             texts.clear();
             let route = route_of(key.bytes(), spec, &mut texts);
@@ -180,7 +197,7 @@ impl Tables {
         parts
     }
 
-    /// Of the chosen tables, whose rows first get records again. Each comes with the end of its chunk.
+    /// Of the chosen tables' records. Each comes with the end of its chunk.
     fn for_each_entry(
         &mut self,
         schema: &Schema,
@@ -190,7 +207,6 @@ impl Tables {
     ) {
         let mut loose = Loose::default();
         for spec in schema.iter().filter(|spec| is_chosen(spec)) {
-            self.unpack_all(schema, spec, now);
             let Some(Some(family)) = self.families.get_mut(spec.column.family as usize) else {
                 continue;
             };
@@ -212,13 +228,20 @@ impl Tables {
         }
     }
 
-    fn unpack_all(&mut self, schema: &Schema, spec: &Spec, now: Time) {
+    /// Gives a record again to each key that has such a row.
+    fn unpack_if(
+        &mut self,
+        schema: &Schema,
+        spec: &Spec,
+        now: Time,
+        is_meant: impl Fn(&Row) -> bool,
+    ) {
         if self.family(spec.column.family).is_none_or(|it| it.packed >> spec.column.word & 1 == 0) {
             return;
         }
         let (mut keys, mut lens, mut start) = (Buffer::default(), Vec::new(), 0);
         self.rows.for_each(|entry| {
-            if entry.key.table == spec.identity {
+            if entry.key.table == spec.identity && is_meant(&entry) {
                 keys.extend(entry.key.bytes);
                 lens.push(entry.key.bytes.len() as u8);
             }
@@ -229,6 +252,15 @@ impl Tables {
             start += len;
         }
     }
+}
+
+/// Whether a row that is handed over gives what [`carry`] would, whatever other rows its key has.
+fn is_carried_as_it_lies(row: &Row, [old, new]: [&Spec; 2], now: Time) -> bool {
+    let has_expired = !Window::at(now, row.lifetime).holds(row.time);
+    let may_be_forgotten = old.forgets(row.time, || 0, now);
+    let weight = if old.kind.holds_amounts() { amount_of(row.item) } else { 1 };
+    let may_be_cut = new.keep < old.keep && weight.saturating_mul(MOST_ITEMS as u64) > new.keep;
+    has_expired || old.spreads_hosts == new.spreads_hosts && !may_be_forgotten && !may_be_cut
 }
 
 /// Leaves what an entry holds at `now` under the old table, and returns whether the new one gets that.

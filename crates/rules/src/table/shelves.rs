@@ -138,6 +138,12 @@ impl Shelves {
         self.by_host.retain_tables(&stays);
     }
 
+    /// As [`Rows::hand_over`].
+    pub fn hand_over(&mut self, tables: [u64; 2], now: Time, lifetime: impl Fn(u64) -> u64) {
+        self.by_subnet.hand_over(tables, now, &lifetime);
+        self.by_host.hand_over(tables, now, &lifetime);
+    }
+
     pub fn sweep(&mut self, now: Time, share: f64) {
         self.by_subnet.sweep(now, share);
         self.by_host.sweep(now, share);

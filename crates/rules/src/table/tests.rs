@@ -289,6 +289,67 @@ fn mixed_schema(window_ns: u64, is_shared: bool, is_reversed: bool) -> Schema {
     schema
 }
 
+/// The same with another identity for each `version`, which has windows and bounds of its own.
+fn changed_schema(window_ns: u64, version: u64, is_shared: bool, is_reversed: bool) -> Schema {
+    let rng = &mut Rng::with_seed(version);
+    let mut schema = Schema::default();
+    let kinds = [Kind::Counter, Kind::Set, Kind::Value].into_iter().cycle();
+    schema.extend((0..6).zip(kinds).map(|(lineage, kind)| {
+        let window_ns = window_ns >> rng.u8(..3);
+        let keep = rng.bool().then(|| rng.u64(1..8)).filter(|_| kind != Kind::Value);
+        let forget = Forget { amount: rng.u64(1..4), after_ns: window_ns / 4 };
+        let forget = Some(forget).filter(|_| rng.bool() && kind == Kind::Counter);
+        let spec = Spec::new(kind, &[], &Type::Text, window_ns).bounded(keep, forget);
+        Spec { identity: version << 3 | lineage, lineage, ..spec }
+    }));
+    if is_reversed {
+        schema.reverse();
+    }
+    schema.arrange(|_| is_shared.then(|| Writers { tier: Tier::Shard, events: [None].into() }));
+    schema
+}
+
+#[test]
+fn packed_keys_answer_alike_through_changes_of_windows_and_bounds() {
+    let mut handed_over = 0;
+    for seed in 0..300 {
+        let (rng, window_ns) = (&mut Rng::with_seed(seed), 100 * SECOND);
+        let mut schemas = [false, true].map(|it| changed_schema(window_ns, seed << 8, it, false));
+        // Only the second is ever swept, and so packed.
+        let (mut both, mut now) = ([1, 2].map(|it| Tables::new(KeyHasher::new(it))), 0);
+        for step in 0..3_000 {
+            now += rng.u64(..window_ns / 400);
+            if step % 300 == 299 {
+                let version = seed << 8 | (1 + step / 300);
+                for (tables, schema) in both.iter_mut().zip(&mut schemas) {
+                    let next = changed_schema(window_ns, version, rng.bool(), rng.bool());
+                    tables.change(&std::mem::replace(schema, next), schema, now);
+                }
+                handed_over += usize::from(!both[1].rows.is_empty());
+            } else if rng.u8(..20) == 0 {
+                both[1].sweep(&schemas[1], now);
+            }
+            let (key, item) =
+                (padded(&[IPV4, 10, 0, rng.u8(..30), 1], now), text(rng.u8(..4), 1, now));
+            let (lineage, adds) = (rng.u64(..6), rng.u8(..4) != 0);
+            let answers = both.iter_mut().zip(&schemas).map(|(tables, schema)| {
+                let key = tables.hasher.key(key.since(0));
+                let table = schema.iter().position(|it| it.lineage == lineage).unwrap();
+                let work = |entry: Entry| match entry.spec.kind {
+                    _ if !adds => entry.count(),
+                    Kind::Counter => entry.raise(1),
+                    Kind::Set => entry.add(item.since(0)),
+                    _ => (entry.put(item.since(0)), 1).1,
+                };
+                tables.with_entry((schema, table), (&key, adds), now, work).unwrap_or(0)
+            });
+            let answers = Vec::from_iter(answers);
+            assert_eq!(answers[0], answers[1], "seed {seed}, step {step}");
+        }
+    }
+    assert!(handed_over > 1_000, "rows outlasted only {handed_over} changes");
+}
+
 #[test]
 fn tables_answer_alike_whatever_records_they_share() {
     const HOUR: u64 = 3_600 * SECOND;

@@ -17,6 +17,8 @@ pub struct Chains {
 }
 
 impl Chains {
+    pub const SLOT_BYTES: usize = (BUCKETS_PER_SLOT + 1) * size_of::<u32>();
+
     /// For a queue whose serial numbers start at 0.
     pub fn with_room(slots: usize) -> Self {
         let none = |len| vec![u32::MAX; len].into();

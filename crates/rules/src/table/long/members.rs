@@ -12,6 +12,11 @@ use crate::table::Window;
 
 /// A log up to this long is searched from end to end, and has no index.
 const MAX_UNINDEXED: usize = 8;
+const SLOT_BYTES: usize = size_of::<(Time, Option<Blob>)>();
+/// The log and the index double at once, which could take a node from room to far past its limit. So a
+/// long one is always charged as if it had just done so, and its growth shows while it can be refused.
+const DOUBLED_BYTES: usize = 2 * (SLOT_BYTES + Chains::SLOT_BYTES);
+const LEAST_CHARGED_AHEAD: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Members {
@@ -80,9 +85,9 @@ impl Members {
 
     #[inline]
     pub fn heap_bytes(&self) -> usize {
-        self.log.capacity() * size_of::<(Time, Option<Blob>)>()
-            + self.index.heap_bytes()
-            + self.blob_bytes
+        let held = self.log.capacity() * SLOT_BYTES + self.index.heap_bytes();
+        let is_large = self.log.len() >= LEAST_CHARGED_AHEAD;
+        held.max(usize::from(is_large) * self.log.len() * DOUBLED_BYTES) + self.blob_bytes
     }
 
     /// Only the index needs it.
