@@ -1,4 +1,5 @@
 # Drain before an upgrade
+How a hold ends has been replaced by [a lease](a-drain-is-a-lease.md).
 
 ## The problem
 A node that starts loads its checkpoints and replays the journal. The store drops whatever that gives for a time which the shard has

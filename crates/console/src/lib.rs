@@ -17,7 +17,7 @@ pub use error::Error;
 pub use history::{
     Asked, Evidence, Findings, read_community_id, read_name, shown_ends, shown_exactly,
 };
-pub use http::{DEFAULT_ADDRESS, KeyFiles, Server};
+pub use http::{DEFAULT_ADDRESS, DEFAULT_WORKER_ADDRESS, KeyFiles, Server};
 pub use site::Site;
 pub use triage::{
     BlockFormat, DEFAULT_BLOCK_FOR, NewSilence, ShownIncident, ShownSilence, as_actor, decide,

@@ -151,7 +151,7 @@ impl StateMachine for Control {
             (role, command),
             (Role::Operator, Command::Request(_))
                 | (Role::Ingress, Command::Request(Request::Register { .. }))
-                | (Role::Archiver, Command::Request(Request::History(true)))
+                | (Role::Archiver, Command::Request(Request::OfferHistory))
         )
     }
 
@@ -506,7 +506,7 @@ impl StateMachine for Control {
             return told_at.min(status_at);
         }
         if let Some(build) = leader.builds.own() {
-            drain::plan(self, build, sources, context);
+            leader.drainer.plan(self, build, sources, context);
         }
         leader.archivers.plan(self, context);
         leader.warner.plan(self, &leader.replies, context);

@@ -86,6 +86,9 @@ pub struct Control {
     /// Time has moved since format 7, whose stores reported their tallies in every round.
     #[serde(default)]
     pub(super) may_hold_tallies: bool,
+    /// An operator has turned the flow history off, so no archiver may turn it on.
+    #[serde(default)]
+    is_history_ended: bool,
 }
 
 /// The last word on a request.
@@ -122,6 +125,7 @@ impl Control {
             expected: BTreeMap::new(),
             switches: Switches::default(),
             may_hold_tallies: false,
+            is_history_ended: false,
         }
     }
 
@@ -210,12 +214,17 @@ impl Control {
                 }
                 return self.set_rules(rules);
             }
-            Request::History(history) => {
-                self.set_rules(RuleSet {
-                    history,
-                    ..RuleSet::clone(&self.map.newest_rules().rules)
-                })?;
+            Request::History(is_on) => self.turn_history(is_on)?,
+            Request::EndHistory => {
+                // That needs nothing new of any source, unless other rules wait with it.
+                let is_alone = self.map.next_rules.is_none();
+                self.turn_history(false)?;
+                if is_alone {
+                    self.start_next_rules();
+                }
             }
+            Request::OfferHistory if self.has_had_history() => {}
+            Request::OfferHistory => self.turn_history(true)?,
             Request::OfferList(piece) => return Ok(self.take_list_piece(&piece)?),
             Request::Seal { source, session } => {
                 let (id, info) = self.known_source(&source)?;
@@ -245,6 +254,7 @@ impl Control {
                 self.edit_map().shape = shape;
             }
             Request::Drain(until) => self.set_drain(until),
+            Request::KeepDrain(until) => self.keep_drain(until),
             Request::Reshape(counts) => self.ask_for(counts)?,
             Request::Acknowledge(skipped) => {
                 self.acknowledged = self.acknowledged.latest(skipped);
@@ -254,6 +264,18 @@ impl Control {
             }
         }
         Ok(Reply::Done { index: self.index })
+    }
+
+    /// Format 8 did not note an end, but its versions of the rules show one.
+    fn has_had_history(&self) -> bool {
+        let mut versions = self.past_rules.values().chain(self.map.rules.values());
+        self.is_history_ended || versions.any(|it| it.rules.history)
+    }
+
+    fn turn_history(&mut self, history: bool) -> Result<(), Rejection> {
+        self.set_rules(RuleSet { history, ..RuleSet::clone(&self.map.newest_rules().rules) })?;
+        self.is_history_ended = !history;
+        Ok(())
     }
 
     fn known_source(&self, name: &str) -> Result<(SourceId, &SourceInfo), Rejection> {
@@ -367,16 +389,21 @@ impl Control {
         let ships =
             |source: &Progress| source.standing != Standing::Open || source.rules >= next.number;
         if self.progress.values().all(ships) {
-            let shipped = self.progress.values().filter_map(|source| source.last);
-            let scheduled = self.map.rules.keys().copied();
-            let from = shipped
-                .map(|last| last.saturating_add(1))
-                .chain(scheduled)
-                .fold(self.horizon, Time::max);
-            let map = self.edit_map();
-            map.rules.insert(from, next);
-            map.next_rules = None;
+            self.start_next_rules();
         }
+    }
+
+    fn start_next_rules(&mut self) {
+        let Some(next) = self.map.next_rules.clone() else { return };
+        let shipped = self.progress.values().filter_map(|source| source.last);
+        let scheduled = self.map.rules.keys().copied();
+        let from = shipped
+            .map(|last| last.saturating_add(1))
+            .chain(scheduled)
+            .fold(self.horizon, Time::max);
+        let map = self.edit_map();
+        map.rules.insert(from, next);
+        map.next_rules = None;
     }
 
     pub(super) fn check_size_of(&self, rules: &RuleSet) -> Result<(), Rejection> {

@@ -20,16 +20,18 @@ pub fn archiver_access(operator: &Access) -> Result<Access, Error> {
 }
 
 impl Local {
-    /// Runs an archiver with these limits, and returns once flows get records.
+    /// Runs an archiver with these limits, or else with the size that it had, and returns once flows get records.
     pub fn keep_history(
         &self,
         client: &mut Client,
         keep: Duration,
-        bytes: u64,
+        bytes: Option<u64>,
     ) -> Result<(), Error> {
         let (program, data_dir) =
             (std::env::current_exe().at(Path::new("seine"))?, self.path("history"));
         let listed = self.roster.nodes()?.into_iter().find(|node| node.name == NAME);
+        let earlier_bytes = listed.as_ref().and_then(|it| it.flag("--size")?.parse().ok());
+        let bytes = bytes.or(earlier_bytes).map_or_else(|| usual_bytes(&data_dir), Ok)?;
         let address = listed.as_ref().map_or_else(free_address, |it| it.address.clone());
         let (access, text) = (archiver_access(&self.access)?, |it: &Path| it.display().to_string());
         let flags = [
@@ -66,10 +68,16 @@ impl Local {
         self.wait_for(client, std::slice::from_ref(&node), is_ready).map(drop)
     }
 
+    /// Why its archiver does not run, if it has one.
+    pub fn archiver_failure(&self) -> Result<Option<Error>, Error> {
+        let listed = self.roster.nodes()?.into_iter().find(|node| node.name == NAME);
+        Ok(listed.filter(|it| self.has_stopped(it)).map(|it| self.stopped(&it.name)))
+    }
+
     /// Its files stay, and nothing deletes them any more. The archiver stays too while a file's open flows wait
     /// for later packets.
     pub fn end_history(&self, client: &mut Client) -> Result<(), Error> {
-        client.make_change(Request::History(false))?;
+        client.make_change(Request::EndHistory)?;
         let own =
             Vec::from_iter(self.running()?.into_iter().filter(|it| it.role == Role::Archiver));
         let is_sound = |it: &FlowHistory| it.archivers.iter().all(|it| it.error.is_none());
@@ -90,6 +98,13 @@ impl Local {
         }
         self.remove(|node| node.role == Role::Archiver)
     }
+}
+
+/// A tenth of its disk, since the keepers may share that, and would refuse frames if it filled.
+fn usual_bytes(folder: &Path) -> Result<u64, Error> {
+    let existing = folder.ancestors().find(|it| it.exists()).unwrap_or(folder);
+    let disk = rustix::fs::statvfs(existing).map_err(std::io::Error::from).at(existing)?;
+    Ok((disk.f_blocks * disk.f_frsize / 10).max(1 << 20))
 }
 
 pub(crate) fn has_joined(status: &Status, node: &Node) -> bool {

@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 
 pub use rustix::process::Signal;
 use seine_cluster::status::{ProblemKind, Status};
-use seine_cluster::{Charter, KeeperInfo, MemoryLimit, Survey, SurveyedKeeper};
+use seine_cluster::{
+    Charter, DrainUntil, KeeperInfo, MemoryLimit, Request, Survey, SurveyedKeeper,
+};
 use seine_net::Role;
 use serde::{Deserialize, Serialize};
 
@@ -226,7 +228,11 @@ impl Local {
         self.check_drained()?;
         let is_upgrade =
             self.roster.nodes()?.iter().any(|it| it.build != seine_node::program::build());
-        let status = self.start_until_ready(client)?;
+        let was_down = self.running()?.iter().all(|it| it.role != Role::Keeper);
+        let mut status = self.start_until_ready(client)?;
+        if was_down && status.drain.is_some() {
+            status = end_drain(client)?;
+        }
         let _starts = self.lock_starts()?;
         // Earlier builds left a removed keeper's data in place. The cluster runs without it.
         for name in
@@ -253,7 +259,28 @@ impl Local {
         self.start_restored_keepers()?;
         loop {
             // Another command may have removed one since the last round.
-            let (starts, nodes) = (self.lock_starts()?, self.roster.nodes()?);
+            let (starts, mut nodes) = (self.lock_starts()?, self.roster.nodes()?);
+            // The detector does not depend on one.
+            nodes.retain(|it| {
+                it.role != Role::Archiver || !started.contains(&it.name) || !self.has_stopped(it)
+            });
+            let stopped = nodes.iter().filter(|node| self.has_stopped(node));
+            let stopped: Vec<_> = stopped.cloned().collect();
+            if let Some(node) = stopped.iter().find(|node| started.contains(&node.name)) {
+                return Err(self.stopped(&node.name));
+            }
+            started.extend(stopped.iter().map(|node| node.name.clone()));
+            let (archivers, others): (Vec<_>, Vec<_>) =
+                stopped.into_iter().partition(|it| it.role == Role::Archiver);
+            self.start(&others)?;
+            if self.start(&archivers).is_err() {
+                nodes.retain(|it| it.role != Role::Archiver);
+            }
+            drop(starts);
+            self.start_needed_keepers(client, &nodes)?;
+            if self.is_empty()? {
+                client.found(self.is_restoring, || nodes.iter().any(|it| self.has_stopped(it)))?;
+            }
             let is_ready = |status: &Status| {
                 let joined = |node: &Node| match node.role {
                     Role::Worker => has_joined(status, node),
@@ -264,18 +291,6 @@ impl Local {
                     && status.settled
                     && status.groups.iter().all(|group| group.leader.is_some())
             };
-            let stopped = nodes.iter().filter(|node| self.has_stopped(node));
-            let stopped: Vec<_> = stopped.cloned().collect();
-            if let Some(node) = stopped.iter().find(|node| started.contains(&node.name)) {
-                return Err(self.stopped(&node.name));
-            }
-            started.extend(stopped.iter().map(|node| node.name.clone()));
-            self.start(&stopped)?;
-            drop(starts);
-            self.start_needed_keepers(client, &nodes)?;
-            if self.is_empty()? {
-                client.found(self.is_restoring, || nodes.iter().any(|it| self.has_stopped(it)))?;
-            }
             match self.wait_for(client, &nodes, is_ready) {
                 // One that was killed just before `up` can take a moment to go.
                 Err(_) if nodes.iter().any(|node| self.has_stopped(node)) => {}
@@ -368,6 +383,12 @@ impl Local {
         }
         self.access.save_seeds()
     }
+}
+
+/// The stop or the switch that it was for has been made.
+fn end_drain(client: &mut Client) -> Result<Status, Error> {
+    let asked = client.make_change(Request::KeepDrain(DrainUntil::Now))?;
+    client.wait_until(|status| status.index >= asked && status.drain.is_none())
 }
 
 /// No wait here is for a source. In an upgrade each ingress is away for a moment, and must not be sealed.

@@ -104,7 +104,8 @@ impl Local {
         self.stop_supervisor()?;
         self.unsupervised(client, |client| {
             self.signal(&self.of_other_builds()?, Signal::KILL)?;
-            self.start_all(client)
+            let status = self.start_all(client)?;
+            if status.drain.is_some() { crate::end_drain(client) } else { Ok(status) }
         })
     }
 }

@@ -75,14 +75,23 @@ pub enum Request {
     Drain(Option<DrainUntil>),
     /// Turns the flow history on or off, as a change of rules.
     History(bool),
+    /// Gives the present drain another end. If there is none, time goes on as it does.
+    KeepDrain(DrainUntil),
+    /// Turns the flow history on, unless an operator has turned it off.
+    OfferHistory,
+    /// Turns it off at once, even while a source is away.
+    EndHistory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DrainUntil {
-    /// The keepers start again, with any build.
-    Restart,
+    /// Whoever has asked for it stops renewing it, or the keepers run another build.
+    #[serde(alias = "Restart")]
+    Lapse,
     /// They run another build.
     Upgrade,
+    /// The leader has seen which build they run.
+    Now,
 }
 
 /// Format 7's release has no drain, so it is told to expect a source of this name, which holds its

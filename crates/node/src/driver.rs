@@ -129,10 +129,11 @@ impl Wire {
 
     /// The peers that were refused for their build in the last seconds.
     pub fn refused_peers(&self) -> Vec<RefusedPeer> {
-        let peers = self.endpoint.other_builds().into_iter();
+        let mut peers = self.endpoint.other_builds();
+        peers.retain(|(peer, _)| peer.build != crate::switch::waiting_build());
         let peer =
             |(OtherBuild { role, name, build }, host)| RefusedPeer { name, role, host, build };
-        peers.map(peer).collect()
+        peers.into_iter().map(peer).collect()
     }
 
     /// What has last gone wrong with each keeper.
@@ -202,7 +203,9 @@ pub struct Driver<A: ?Sized> {
     pub wire: Wire,
     inputs: Inputs,
     due: Duration,
+    /// When a keeper last spoke, and when one that leads a group did.
     heard_at: Duration,
+    led_at: Duration,
     /// Whether a cluster of this build has ever answered.
     pub was_admitted: bool,
     warned_at: Duration,
@@ -218,6 +221,7 @@ impl<A: Actor + ?Sized> Driver<A> {
             inputs,
             due: Duration::ZERO,
             heard_at: uptime(),
+            led_at: uptime(),
             was_admitted: false,
             warned_at: Duration::ZERO,
             seeded_at: Duration::ZERO,
@@ -295,9 +299,10 @@ impl<A: Actor + ?Sized> Driver<A> {
         }
     }
 
-    /// The other builds that keepers run, if no keeper of this one answers.
+    /// The other builds that keepers run, if no quorum of this one answers. A keeper takes its
+    /// folder up with another build only beside a quorum; see [`crate::switch`].
     pub fn refused_by(&self) -> Vec<String> {
-        let is_alone = uptime().saturating_sub(self.heard_at) > SECOND_POLL_ANSWERED;
+        let is_alone = uptime().saturating_sub(self.led_at) > SECOND_POLL_ANSWERED;
         let peers = if is_alone { self.wire.refused_peers() } else { Vec::new() };
         peers.into_iter().map(|peer| peer.build).collect()
     }
@@ -325,9 +330,11 @@ impl<A: Actor + ?Sized> Driver<A> {
         let Some(inputs) = self.inputs.take_within(wait) else { return false };
         let now = now();
         for (since, input) in inputs {
-            if let Input::Message { message, .. } = &input {
+            if let Input::Message { message, role: Role::Keeper, .. } = &input {
                 self.heard_at = now.uptime;
-                self.was_admitted |= message.is_from_a_leader();
+                if message.is_from_a_leader() {
+                    (self.was_admitted, self.led_at) = (true, now.uptime);
+                }
             }
             self.actor.handle_queued(now, since, input, &mut self.wire);
         }

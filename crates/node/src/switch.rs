@@ -1,13 +1,19 @@
-//! Keeps a keeper from opening what another build has left undrained. Until it has, that build can
-//! still be started there, and drained.
+//! Keeps a keeper from opening another build's folder until that is drained, and a quorum has come with
+//! this build. Until then that build can still be started there, and no node takes it for a switch.
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use seine_cluster::{GroupId, Keeper, Legacy, Survey};
 use seine_encryption::Keyring;
+use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, Role};
 
 use crate::program::build;
+use crate::timers::GLANCE_EVERY;
 use crate::{Access, Client, Error, Patience, keeper};
 
 /// With this variable set, keepers switch their build with no drain.
@@ -36,12 +42,74 @@ pub fn legacy(access: &Access, data: &Path) -> Result<Option<Legacy>, Error> {
     Ok(Keeper::legacy(&access.charter()?, map.into(), control, build()))
 }
 
+/// The build under which this one's keepers meet while they wait. Every other party refuses it.
+pub(crate) fn waiting_build() -> String {
+    format!("{}~waiting", build())
+}
+
+/// Where waiting keepers tell each other their names.
+struct WaitingRoom {
+    endpoint: Endpoint,
+    name: String,
+    others: Vec<ConnectionId>,
+    heard: Arc<Mutex<BTreeMap<String, Instant>>>,
+    told_at: Mutex<Option<Instant>>,
+}
+
+impl WaitingRoom {
+    const HAS_LEFT_AFTER: Duration = Duration::from_secs(2);
+
+    fn enter(access: &Access, name: &str, listen: &str, legacy: &Legacy) -> Result<Self, Error> {
+        let greeting = Greeting { build: waiting_build(), name: name.into() };
+        let heard = Arc::<Mutex<BTreeMap<_, _>>>::default();
+        let hear = {
+            let (heard, holders) = (heard.clone(), legacy.holders.clone());
+            move |incoming| {
+                if let Incoming::Frame { role: Role::Keeper, frame, .. } = incoming
+                    && let Some(name) = holders.iter().find(|it| it.as_bytes() == frame)
+                {
+                    heard.lock().insert(name.clone(), Instant::now());
+                }
+            }
+        };
+        let endpoint = Endpoint::start(&access.credential_path(), greeting, Some(listen), hear)?;
+        let others = legacy.keepers.iter().map(|it| endpoint.dial(it)).collect();
+        Ok(Self { endpoint, name: name.into(), others, heard, told_at: Mutex::default() })
+    }
+
+    /// Whether a quorum of control waits here, or already runs this build.
+    fn has_quorum(&self, legacy: &Legacy) -> bool {
+        let mut told_at = self.told_at.lock();
+        if told_at.is_none_or(|at| at.elapsed() >= GLANCE_EVERY) {
+            *told_at = Some(Instant::now());
+            let name = bytes::Bytes::from(self.name.clone());
+            self.others.iter().for_each(|to| self.endpoint.send(*to, vec![name.clone()]));
+        }
+        let (running, heard) = (self.endpoint.other_builds(), self.heard.lock());
+        let has_come = |name: &&String| {
+            **name == self.name
+                || heard.get(*name).is_some_and(|at| at.elapsed() < Self::HAS_LEFT_AFTER)
+                || (running.iter()).any(|(it, _)| {
+                    it.role == Role::Keeper && it.name == **name && it.build == build()
+                })
+        };
+        legacy.holders.iter().filter(has_come).count() >= legacy.quorum
+    }
+}
+
 /// A keeper that missed the drain, or holds no part of control, goes by the others. Returns false if
 /// it is stopped first.
-pub(crate) fn await_drain(access: &Access, data: &Path, stop: &AtomicBool) -> Result<bool, Error> {
-    let is_in_doubt = |it: &Legacy| it.is_drained != Some(true) && !may_skip_drain();
-    let Some(legacy) = legacy(access, data)?.filter(is_in_doubt) else { return Ok(true) };
-    if legacy.is_drained.is_some() {
+pub(crate) fn await_switch(
+    access: &Access,
+    (name, listen): (&str, &str),
+    data: &Path,
+    stop: &AtomicBool,
+) -> Result<bool, Error> {
+    let Some(legacy) = legacy(access, data)?.filter(|_| !may_skip_drain()) else { return Ok(true) };
+    let is_drained = legacy.is_drained == Some(true);
+    if is_drained {
+        tracing::info!("this keeper waits until most of those that hold control have this build");
+    } else if legacy.is_drained.is_some() {
         tracing::error!(
             "this keeper's data was left by another build with no drain, so this build could lose or \
              double its last verdicts. Nothing has been changed. Start the keepers with the earlier \
@@ -53,11 +121,13 @@ pub(crate) fn await_drain(access: &Access, data: &Path, stop: &AtomicBool) -> Re
             "this keeper waits until those that hold control have switched to this build"
         );
     }
+    let room = WaitingRoom::enter(access, name, listen, &legacy)?;
     let mut access = access.clone();
-    access.seeds.extend(legacy.keepers);
+    access.seeds.extend(legacy.keepers.iter().cloned());
     // Whoever answers runs this build, and so has found a drain, or has been told to do without.
     let has_switched = |it: &Survey| it.is_running || it.control_index >= legacy.index.max(1);
-    Client::connect(&access, Patience::new(None, |_| {}))?
-        .survey_until(&[], |survey| has_switched(survey) || stop.load(Relaxed))?;
+    Client::connect(&access, Patience::new(None, |_| {}))?.survey_until(&[], |survey| {
+        room.has_quorum(&legacy) && is_drained || has_switched(survey) || stop.load(Relaxed)
+    })?;
     Ok(!stop.load(Relaxed))
 }

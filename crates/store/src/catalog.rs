@@ -25,6 +25,8 @@ use crate::stored;
 const REPORTS_PER_IMAGE: u64 = 1;
 /// A replay is long if its reports are more than so many transfer pieces, and more than one band's images.
 const SHORT_REPLAY_PIECES: u64 = 32;
+/// It is also long with so much text of rules that are no longer in force.
+const MOST_EARLIER_RULES_BYTES: u64 = 2 << 20;
 /// What a report costs in the log beyond its updates, for each input that it names.
 const INPUT_BYTES: u64 = 32;
 
@@ -283,8 +285,15 @@ impl Catalog {
 
     /// Reports pay slowly after a burst, whose updates would so stay in each replay for many minutes.
     pub(super) fn has_long_replay(&self, piece_bytes: usize) -> bool {
-        self.report_bytes > SHORT_REPLAY_PIECES * piece_bytes as u64
-            && self.report_bytes > self.image_bytes() / BANDS as u64
+        let one_band = self.image_bytes() / BANDS as u64;
+        self.report_bytes > one_band.max(SHORT_REPLAY_PIECES * piece_bytes as u64)
+            || self.earlier_rules_bytes() > one_band.max(MOST_EARLIER_RULES_BYTES)
+    }
+
+    /// Each load of a list leaves a version, which stays in memory until all images have passed it.
+    fn earlier_rules_bytes(&self) -> u64 {
+        let earlier = self.inputs.schedule.values().rev().skip(1);
+        earlier.flat_map(|it| &it.files).map(|(_, text)| text.len() as u64).sum()
     }
 
     pub(super) fn image_bytes(&self) -> u64 {

@@ -194,11 +194,9 @@ fn route(
     archivers: &[Address],
     shards: impl Iterator<Item = ShardId>,
 ) {
-    // A new leader of control knows none at first.
-    if !archivers.is_empty() {
-        links.retain(|address, _| archivers.contains(address));
-        archivers.iter().for_each(|it| _ = links.entry(it.clone()).or_default());
-    }
+    // Only control's word shows that an archiver still has access, since connections last.
+    links.retain(|address, _| archivers.contains(address));
+    archivers.iter().for_each(|it| _ = links.entry(it.clone()).or_default());
     links.values_mut().for_each(|link| link.shards.clear());
     for shard in shards {
         let rank = |(address, link): &(&Address, &mut Link)| {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""This program is installed beside a cluster of the last release ($SEINE_FORMAT_7), and the ingress restarts, is refused and spools.
+"""This program is installed beside a cluster of 0.6.0, or with `0.7` of that release, and the ingress restarts, is refused and spools.
 The upgrade is called off, and the old ingress started again. No frame and no alert may be lost.
 With `killed` the new ingress gets no time to stop. With `reloaded` it is reloaded instead.
 With `first` the old program has never used the spool's folder. With `control` the old program wrote the spool, in an outage."""
@@ -33,7 +33,7 @@ from lib.rules import Cap, addr
 from lib.rules_scenes import SERVER
 from lib.taps import send, tap
 
-OLD, KEEPERS = os.environ["SEINE_FORMAT_7"], ["k1", "k2", "k3"]
+OLD, KEEPERS = os.environ["SEINE_FORMAT_8" if "0.7" in sys.argv else "SEINE_FORMAT_7"], ["k1", "k2", "k3"]
 REQUEST = b"GET / HTTP/1.1\r\nHost: a.example\r\nAuthorization: Basic Ym9iOn%02d\r\n\r\n"
 
 

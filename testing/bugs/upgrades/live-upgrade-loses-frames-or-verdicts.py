@@ -4,8 +4,10 @@
 Two taps carry 50,000 frames a second, and logins of several kinds that are under way at every moment. Each client fails once and
 then gets in. The steps are those for one machine. With `machines` they are those for several, and with `twice` the drain is first
 called off, and then left as by a kill. With `undrained` the keepers first restart with no drain, which they must refuse in such a way
-that the old program can still drain them. With `told` they are told to go on without, which the status must name. With `control` nothing is upgraded."""
+that the old program can still drain them. With `told` they are told to go on without, which the status must name. With `control` nothing is upgraded.
+The release is 0.6.0, or with `0.7` that one, and then with the flow history on."""
 
+import json
 import os
 import signal
 import sys
@@ -21,7 +23,8 @@ from lib.rules import Cap, addr, write
 from lib.rules_scenes import SERVER, ssh
 from lib.taps import counts, send, tap
 
-OLD, KEEPERS, TAPS = os.environ["SEINE_FORMAT_7"], ["k1", "k2", "k3"], ["east", "west"]
+FROM_0_7 = "0.7" in sys.argv
+OLD, KEEPERS, TAPS = os.environ[f"SEINE_FORMAT_{7 + FROM_0_7}"], ["k1", "k2", "k3"], ["east", "west"]
 UNDRAINED, TOLD, TWICE = "undrained" in sys.argv, "told" in sys.argv, "twice" in sys.argv
 MACHINES = "machines" in sys.argv or UNDRAINED or TOLD or TWICE
 TOLD or os.environ.pop("SEINE_NO_DRAIN")
@@ -63,7 +66,7 @@ def logins():
 
 def start(rules):
     if not MACHINES:
-        return operator.up("--rules", rules)
+        return operator.up("--rules", rules, *["--history", "1d"] * FROM_0_7)
     operator.init(3, "--rules", rules)
     [operator.keeper(k) for k in KEEPERS], operator.worker("w1"), operator.worker("w2")
     operator.ready()
@@ -100,6 +103,11 @@ def switch(ingress):
     must(cli("keepers", "wait"))
 
 
+def recorded():
+    lines = cli("flows", "--host", "198.18.0.0/16", "--json").stdout.splitlines()
+    return {end for it in map(json.loads, lines) for end in (it["src_ip"], it["dest_ip"]) if end.startswith("198.18.")}
+
+
 def body():
     start(write("logins.seine", RULES))
     tap(*TAPS, witness=False, mtu=9000)
@@ -123,7 +131,10 @@ def body():
     if TOLD:
         must(cli("acknowledge"))
         return unaccepted or (not is_named or "upgrade_undrained" in problems()) and "the status is wrong"
+    is_recorded = FROM_0_7 and not MACHINES
+    unrecorded = is_recorded and not until(lambda: recorded() == set(clients), 90, 3)
     broken = [
+        unrecorded and f"{len(set(clients) - recorded())} clients have no record",
         lost and f"{len(lost)} verdicts are lost: {lost[:3]}",
         false and f"{len(false)} verdicts are false: {false[:3]}",
         unaccepted and f"frames are lost: {unaccepted}",

@@ -6,7 +6,7 @@ use seine_replica::Committed;
 use super::{Keeper, read_saved};
 use crate::control::Control;
 use crate::group::state_machine::StateMachine;
-use crate::message::map::{Address, Charter};
+use crate::message::map::{Address, Charter, GroupId};
 use crate::stored;
 
 pub struct Legacy {
@@ -15,6 +15,9 @@ pub struct Legacy {
     /// The place in control's log up to which it knows.
     pub index: u64,
     pub keepers: Vec<Address>,
+    /// The names of those that hold control, and how many of them make a quorum.
+    pub holders: Vec<String>,
+    pub quorum: usize,
 }
 
 impl Keeper {
@@ -41,7 +44,11 @@ impl Keeper {
             let Some(reached) = reached else { break };
             index = reached;
         }
+        let placement = map.groups.get(&GroupId::Control);
+        let holders = placement.iter().flat_map(|it| it.holders());
         Some(Legacy {
+            holders: holders.filter_map(|it| Some(map.keepers.get(&it)?.name.clone())).collect(),
+            quorum: placement.map_or(0, |it| it.wanted.len() / 2 + 1),
             // A replica that is behind its own keeper's map is being copied, or has been left behind.
             is_drained: (index >= map.version).then(|| control.replayed_by(build).is_none()),
             index: index.max(map.version),

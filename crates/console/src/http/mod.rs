@@ -26,6 +26,8 @@ use crate::timers::{ACCEPT_AGAIN_AFTER, SPEAK_WITHIN};
 use crate::{Error, Site};
 
 pub const DEFAULT_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
+/// A worker node often shares a keeper's machine.
+pub const DEFAULT_WORKER_ADDRESS: SocketAddr = SocketAddr::new(DEFAULT_ADDRESS.ip(), 7481);
 
 /// A further one takes the place of the oldest that has asked for nothing, or else of the oldest.
 const MAX_CONNECTIONS: usize = 128;

@@ -93,7 +93,9 @@ impl Pool {
         };
         let (before, after) = (names(&self.nodes), names(next));
         let new = after.difference(&before).filter(|name| !self.dead.contains(name)).count();
-        let gone = self.nodes.values().filter(|node| !node.draining && !after.contains(&node.name));
+        let was_at_work = |node: &Node| node.workers > 0 && !node.draining;
+        let gone =
+            self.nodes.values().filter(|node| was_at_work(node) && !after.contains(&node.name));
         self.dead.retain(|name| !after.contains(name));
         self.dead.extend(gone.map(|node| &node.name).collect::<BTreeSet<_>>().into_iter().cloned());
         let kept = self.dead.len().saturating_sub(new).min(MAX_DEAD);

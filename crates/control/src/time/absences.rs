@@ -44,10 +44,12 @@ impl Control {
             || other_taps.any(|(id, _)| self.progress[id].standing == Standing::Open);
         let restart = restart.as_nanos().try_into().unwrap_or(Time::MAX);
         let mut begun = Vec::from_iter(match progress.standing {
-            // A file that did not end by itself may have carried the taps' answers.
+            // A file that did not end by itself may have carried the taps' answers. One that
+            // never had a frame is like one that was never announced.
             Standing::Ended if !info.live => {
                 let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
-                (is_cut_short && has_others).then(|| absence(LONGEST_ABSENCE, Reach::Handshakes))
+                (is_cut_short && has_others && progress.last.is_some())
+                    .then(|| absence(LONGEST_ABSENCE, Reach::Handshakes))
             }
             _ if progress.is_one_way.is_none() && !is_unsampled => return,
             Standing::LeftBehind if is_missed => Some(absence(LONGEST_ABSENCE, Reach::Everyone)),

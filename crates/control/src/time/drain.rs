@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use seine_model::Time;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::{Control, total};
 pub(crate) struct Switches {
     /// Empty if an earlier format has stored this state.
     build: String,
-    /// With the index at which it was asked for.
+    /// With the index at which it was last asked for.
     drain: Option<(DrainUntil, u64)>,
     /// What a build has replayed of another's work, until an operator has seen it.
     pub undrained: Option<Range<Time>>,
@@ -36,6 +37,10 @@ impl Control {
 
     pub(crate) fn set_drain(&mut self, until: Option<DrainUntil>) {
         self.switches.drain = until.map(|until| (until, self.index));
+    }
+
+    pub(crate) fn keep_drain(&mut self, until: DrainUntil) {
+        self.set_drain(self.is_draining().then_some(until));
     }
 
     /// The work of another build that this one would do again, if any verdict may depend on it.
@@ -71,29 +76,45 @@ impl Control {
     }
 }
 
-/// `build` is the one that the keepers run.
-pub(crate) fn plan(control: &Control, build: &str, sources: &SourceTracker, context: &mut Context) {
-    let Switches { build: known, drain, .. } = &control.switches;
-    let is_over = drain.is_some_and(|(until, asked_at)| {
-        let has_restarted = control.map.history.era_at(asked_at) != context.run;
-        // Frames that cannot be replaced come first.
-        let mut all = control.progress.keys();
-        until == DrainUntil::Restart && has_restarted
-            || all.any(|&source| sources.is_pressed(control, source, context.now.uptime))
-    });
-    if is_over || known != build {
-        context.propose(&Command::Resume { build: build.into() });
-    }
-}
+/// A leader lets time go on once it has seen no renewal of a drain for this long.
+const LEASE: Duration = Duration::from_secs(5);
 
 /// What the leader has heard.
 #[derive(Default)]
 pub(crate) struct Drainer {
     /// The time of each store's oldest image.
     pub imaged: BTreeMap<GroupId, Time>,
+    /// The index of the drain's last renewal, and when this leader first saw that.
+    renewed: (u64, Duration),
 }
 
 impl Drainer {
+    /// `build` is the one that the keepers run.
+    pub fn plan(
+        &mut self,
+        control: &Control,
+        build: &str,
+        sources: &SourceTracker,
+        context: &mut Context,
+    ) {
+        let (Switches { build: known, drain, .. }, now) = (&control.switches, context.now.uptime);
+        let is_over = drain.is_some_and(|(until, asked_at)| {
+            if self.renewed.0 != asked_at {
+                self.renewed = (asked_at, now);
+            }
+            let has_ended = match until {
+                DrainUntil::Lapse => now - self.renewed.1 >= LEASE,
+                DrainUntil::Upgrade => false,
+                DrainUntil::Now => true,
+            };
+            // Frames that cannot be replaced come first.
+            has_ended || control.progress.keys().any(|&it| sources.is_pressed(control, it, now))
+        });
+        if is_over || known != build {
+            context.propose(&Command::Resume { build: build.into() });
+        }
+    }
+
     pub fn progress(&self, control: &Control, placer: &Placer) -> Option<Drain> {
         let is_held = |id| !control.progress[&id].standing.is_sealed();
         let partitions = control.map.partitions().serving.numbers().map(GroupId::Partition);

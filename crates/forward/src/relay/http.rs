@@ -9,10 +9,11 @@ use serde_json::Value;
 use ureq::http::header::{
     AUTHORIZATION, CONNECTION, CONTENT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING,
 };
-use ureq::http::{HeaderValue, Response, StatusCode, Uri, Version};
+use ureq::http::{Response, StatusCode, Uri, Version};
 use ureq::tls::{Certificate, TlsConfig};
 use ureq::{Agent, Body};
 
+use super::target::Authorization;
 use super::{Message, Sink, trust};
 use crate::timers::{BUSY_FOR, LONGEST_WAIT, STEP_WITHIN};
 
@@ -22,7 +23,7 @@ const SHOWN_CHARACTERS: usize = 300;
 pub(super) struct Http {
     agent: Agent,
     uri: Uri,
-    authorization: Option<HeaderValue>,
+    authorization: Option<Authorization>,
     /// Work on a request cannot be seen, so a receiver that needs more time gets more.
     patience: Duration,
     longest_wait: Duration,
@@ -33,7 +34,7 @@ impl Http {
     pub fn new(
         uri: Uri,
         roots: &[CertificateDer],
-        authorization: Option<HeaderValue>,
+        authorization: Option<Authorization>,
         limit: Option<Duration>,
     ) -> Self {
         let tls = TlsConfig::builder()
@@ -62,8 +63,8 @@ impl Sink for Http {
     fn send(&mut self, messages: &[Message]) -> io::Result<()> {
         let body: String = messages.iter().map(|message| &*message.line).collect();
         let mut request = self.agent.post(&self.uri).content_type("application/x-ndjson");
-        if let Some(value) = &self.authorization {
-            request = request.header(AUTHORIZATION, value);
+        if let Some(authorization) = &mut self.authorization {
+            request = request.header(AUTHORIZATION, authorization.newest());
         }
         let (request, began) =
             (request.config().timeout_global(Some(self.patience)), Instant::now());
@@ -158,7 +159,7 @@ fn reports_errors(body: &str) -> bool {
     fn items(value: &Value) -> &[Value] {
         value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
     }
-    values_in(body).0.iter().flat_map(items).any(|top| {
+    values_in(&body.to_ascii_lowercase()).0.iter().flat_map(items).any(|top| {
         // Elasticsearch's `_shards` counts the replicas that lack what it has stored.
         let parts = top.as_object().into_iter().flatten().filter(|it| !it.0.starts_with('_'));
         let is_sure = ["ok", "success"].iter().any(|it| top[it] == true || top["status"] == *it)
@@ -168,23 +169,23 @@ fn reports_errors(body: &str) -> bool {
     })
 }
 
+/// All its text is in lower case.
 fn is_failure(body: &Value) -> bool {
+    let is_denied = |it: &Value| *it == false || *it == 0 || *it == "false" || *it == "0";
     let is_set = |name| match &body[name] {
         Value::Null => false,
         Value::Bool(is_set) => *is_set,
         Value::Number(count) => count.as_f64() != Some(0.0),
-        Value::String(text) => {
-            !["", "0", "false", "none", "null", "ok"].contains(&&*text.to_lowercase())
-        }
+        Value::String(text) => !["", "0", "false", "none", "null", "ok"].contains(&&**text),
         Value::Array(all) => !all.is_empty(),
         Value::Object(all) => !all.is_empty(),
     };
     ["error", "errors", "failed"].into_iter().any(is_set)
         || body.as_object().into_iter().flatten().any(|(name, it)| counts_losses(name, it))
-        || ["ok", "success"].into_iter().any(|name| body[name] == false)
-        || body["status"].as_str().is_some_and(|status| {
-            ["error", "fail", "failed", "failure"].contains(&&*status.to_lowercase())
-        })
+        || ["ok", "success"].into_iter().any(|name| is_denied(&body[name]))
+        || body["status"]
+            .as_str()
+            .is_some_and(|status| ["error", "fail", "failed", "failure"].contains(&status))
 }
 
 /// Such as `"num_rejected_docs":9`, or `"rejectedLogRecords":"9"`.
@@ -206,7 +207,6 @@ fn counts_losses(name: &str, value: &Value) -> bool {
         Value::Array(each) => Some(each.len() as u64),
         _ => None,
     };
-    let name = name.to_lowercase();
     count.is_some_and(|it| it > 0) && LOSSES.iter().any(|loss| name.contains(loss))
 }
 
@@ -222,6 +222,8 @@ fn an_answer_confirms_only_with_a_2xx_and_no_errors() {
         (202, r#"{"successful_rows":2,"quarantined_rows":1}"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"took":3,"errors":true}"#, Some(ErrorKind::InvalidInput)),
         (202, r#"{"ok":false}"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"Success":"False"}"#, Some(ErrorKind::InvalidInput)),
+        (200, r#"{"ok":0}"#, Some(ErrorKind::InvalidInput)),
         (200, r#"{"_shards":{"failed":1},"got":[{"alert":{"failed":["9"]}}]}"#, None),
         (200, r#"{"status":[{"successful":0,"failed":5}]}"#, Some(ErrorKind::InvalidInput)),
         (200, "{\"ok\":true}\n{\"ok\":false}\n", Some(ErrorKind::InvalidInput)),

@@ -177,5 +177,6 @@ fn stage(incident: &ShownIncident) -> u32 {
     let ShownIncident { active, handled, provisional, severity, rules, attempts, .. } = incident;
     let size = if *active { attempts.leading_zeros().into() } else { *attempts };
     let facts = serde_json::json!([active, handled, provisional, severity, rules, size]);
-    crc32fast::hash(facts.to_string().as_bytes())
+    // Apart, so that the stages which earlier releases noted stay the same.
+    crc32fast::hash(facts.to_string().as_bytes()) ^ u32::from(incident.broken_into)
 }

@@ -37,11 +37,11 @@ pub struct Address {
     has_tls: bool,
 }
 
-/// What a receiver's side needs. It is read once, since a file may be a pipe.
+/// What a receiver's side needs.
 #[derive(Default)]
 pub struct Credentials {
     authorities: Option<Vec<CertificateDer<'static>>>,
-    authorization: Option<HeaderValue>,
+    authorization: Option<Authorization>,
     /// The path of that header's file. A pipe's path says nothing, so there it is the header.
     account: String,
 }
@@ -51,11 +51,30 @@ impl Credentials {
         let authorities = authorities.map(|file| trust::roots(Some(file))).transpose()?;
         let Some(file) = authorization else { return Ok(Self { authorities, ..Self::default() }) };
         let header = header_in(file)?;
-        let account = match file.is_file() && !file.starts_with("/dev/fd") && file != "/dev/stdin" {
-            true => std::path::absolute(file).at(file)?.display().to_string(),
-            false => String::from_utf8_lossy(header.as_bytes()).into(),
+        let is_lasting = file.is_file() && !file.starts_with("/dev/fd") && file != "/dev/stdin";
+        let file = is_lasting.then(|| std::path::absolute(file).at(file)).transpose()?;
+        let account = match &file {
+            Some(file) => file.display().to_string(),
+            None => String::from_utf8_lossy(header.as_bytes()).into(),
         };
-        Ok(Self { authorities, authorization: Some(header), account })
+        Ok(Self { authorities, authorization: Some(Authorization { header, file }), account })
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Authorization {
+    header: HeaderValue,
+    /// A pipe can be read only once, and so has none.
+    file: Option<PathBuf>,
+}
+
+impl Authorization {
+    /// The last header stays while its file is being replaced.
+    pub fn newest(&mut self) -> &HeaderValue {
+        if let Some(Ok(header)) = self.file.as_deref().map(header_in) {
+            self.header = header;
+        }
+        &self.header
     }
 }
 

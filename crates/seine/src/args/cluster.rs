@@ -1,3 +1,4 @@
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -49,8 +50,9 @@ impl ClusterArgs {
 }
 
 /// Says on standard error what it is waiting for.
+/// It goes on waiting after its terminal has closed.
 pub fn patience(limit: Option<Duration>) -> Patience {
-    Patience::new(limit, |why| eprintln!("Waiting for the cluster: {why}"))
+    Patience::new(limit, |why| _ = writeln!(io::stderr(), "Waiting for the cluster: {why}"))
 }
 
 /// Reads a `--memory`, in bytes.

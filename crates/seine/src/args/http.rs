@@ -9,7 +9,7 @@ use crate::exit::usage;
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "HTTP")]
 pub struct HttpArgs {
-    /// Where to serve HTTP. Off loopback it needs the next two [default: 127.0.0.1:7480, or a free port]
+    /// Where to serve HTTP. Off loopback it needs the next two [default: 127.0.0.1:7480, on a worker node 7481, or a free port]
     #[arg(long, value_name = "IP:PORT")]
     pub http: Option<SocketAddr>,
 

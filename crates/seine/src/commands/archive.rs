@@ -17,14 +17,15 @@ const EXAMPLES: &str = "\
 Examples:
   seine archive --dir cluster --to /srv/flows --keep 14d --size 8TiB
   seine archive --dir archiver --to s3://flows/harbor --keep 7d --address 10.0.0.9:7410
-  seine archive --dir cluster --off";
+  seine archive --dir cluster --off
+  seine archive --dir cluster --on";
 
 const PORT: u16 = 7410;
 const LEAST_SIZE_BYTES: u64 = 1 << 20;
 
 /// Run an archiver of the flow history in the foreground
 ///
-/// The first one turns the history on. All of a cluster's archivers must use one bucket or one shared folder.
+/// The first one turns the history on, unless --off has ended it. All of a cluster's archivers must use one bucket or one shared folder.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -32,11 +33,11 @@ pub struct Args {
     cluster: ClusterArgs,
 
     /// Where the records go: a folder, or s3://BUCKET/PREFIX with the usual AWS_ variables
-    #[arg(long, value_name = "FOLDER|s3://…", required_unless_present = "off")]
+    #[arg(long, value_name = "FOLDER|s3://…", required_unless_present_any = ["off", "on"])]
     to: Option<Place>,
 
     /// Delete records so long after they were stored, such as 7d
-    #[arg(long, value_name = "DURATION", value_parser = keep, required_unless_present = "off")]
+    #[arg(long, value_name = "DURATION", value_parser = keep, required_unless_present_any = ["off", "on"])]
     keep: Option<Duration>,
 
     /// Delete the oldest records beyond this size, such as 8TiB [default: no limit]
@@ -58,6 +59,10 @@ pub struct Args {
     /// Only turn the history off. Running archivers store the last records, and go on deleting old ones
     #[arg(long, conflicts_with_all = ["to", "keep", "size", "address", "listen", "name"])]
     off: bool,
+
+    /// Only turn the history on again, after --off
+    #[arg(long, conflicts_with_all = ["off", "to", "keep"])]
+    on: bool,
 
     /// The local cluster that lists this node
     #[arg(long, hide = true)]
@@ -83,8 +88,15 @@ pub fn size(text: &str) -> Result<u64, String> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (Some(place), Some(keep)) = (&args.to, args.keep) else {
-        args.cluster.client()?.make_change(Request::History(false))?;
-        eprintln!("The flow history is off. An archiver that starts turns it on again.");
+        let mut client = args.cluster.client()?;
+        client.make_change(if args.on { Request::History(true) } else { Request::EndHistory })?;
+        if let Some(version) = client.status()?.rules.waiting {
+            super::rules::wait_for_start(&mut args.cluster.patient_client()?, version)?;
+        }
+        match args.on {
+            true => eprintln!("The flow history is on."),
+            false => eprintln!("The flow history is off, until `seine archive --on`."),
+        }
         return Ok(ExitCode::SUCCESS);
     };
     crate::logs::start()?;
@@ -102,7 +114,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // `seine up` decides that for its own.
     if args.local.is_none() {
         let turned_on =
-            Client::connect(&access, patience(None))?.make_change(Request::History(true));
+            Client::connect(&access, patience(None))?.make_change(Request::OfferHistory);
         turned_on.map_err(follow_upgrade)?;
     }
     let (seeds, place) = (access.seeds.clone(), place.to_string());

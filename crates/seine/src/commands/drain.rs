@@ -5,7 +5,7 @@ use anyhow::Context;
 use seine_cluster::DrainUntil;
 
 use crate::args::ClusterArgs;
-use crate::drain::{self, OtherBuild, STALLS_AFTER};
+use crate::drain::{self, OtherBuild, STALLS_AFTER, guarded};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -32,7 +32,6 @@ pub struct Args {
 }
 
 pub fn run(Args { cluster, with, cancel }: Args) -> anyhow::Result<ExitCode> {
-    let other = with.as_deref().map(|program| OtherBuild { program, dir: &cluster.dir });
     let own = || {
         let mut client = cluster.client()?;
         client
@@ -40,15 +39,25 @@ pub fn run(Args { cluster, with, cancel }: Args) -> anyhow::Result<ExitCode> {
             .context("if the cluster runs another build, name its program with --with")?;
         anyhow::Ok(client)
     };
-    match (other, cancel) {
-        (Some(other), false) => other.drain()?,
-        (Some(other), true) => other.cancel()?,
-        (None, false) => drain::drain(&mut own()?, DrainUntil::Upgrade, STALLS_AFTER)?,
-        (None, true) => drain::cancel(&mut own()?)?,
+    let other = |program| OtherBuild::open(program, &cluster.dir);
+    match (with.as_deref(), cancel) {
+        (Some(program), false) => guarded(|interruption| {
+            let other = other(program)?;
+            other.check_that_workers_would_follow()?;
+            other.drain(interruption).map(drained)
+        }),
+        (Some(program), true) => other(program)?.cancel().map(cancelled),
+        (None, false) => drain::drain(&mut own()?, DrainUntil::Upgrade, STALLS_AFTER).map(drained),
+        (None, true) => drain::cancel(&mut own()?).map(cancelled),
     }
-    match cancel {
-        true => eprintln!("Time goes on."),
-        false => eprintln!("Drained. Alerts wait until all keepers restart with the new build."),
-    }
-    Ok(ExitCode::SUCCESS)
+}
+
+fn drained((): ()) -> ExitCode {
+    eprintln!("Drained. Alerts wait until all keepers restart with the new build.");
+    ExitCode::SUCCESS
+}
+
+fn cancelled((): ()) -> ExitCode {
+    eprintln!("Time goes on.");
+    ExitCode::SUCCESS
 }

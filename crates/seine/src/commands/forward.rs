@@ -33,8 +33,12 @@ pub struct Args {
     cluster: ClusterArgs,
 
     /// A file, - for standard output, or a syslog://, syslog+tls://, http:// or https:// address
-    #[arg(long, value_name = "TARGET", value_parser = OsStringValueParser::new().try_map(Target::parse))]
-    to: Target,
+    #[arg(long, value_name = "TARGET", value_parser = OsStringValueParser::new().try_map(Target::parse), required_unless_present = "default_to", required_if_eq("incidents", "true"))]
+    to: Option<Target>,
+
+    /// Without --to, act as --to FILE --provisional. It lets a service's settings name another target
+    #[arg(long, value_name = "FILE")]
+    default_to: Option<PathBuf>,
 
     /// Also send the alerts that are raised while the log waits for a tap, and their withdrawals. Beside a file, they get a second one [default: provisional-FILE]
     #[arg(long, value_name = "SECOND_FILE")]
@@ -67,14 +71,26 @@ pub struct Args {
 
 type Stream = Box<dyn FnOnce(&Access) -> Result<(), RelayError> + Send>;
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    if args.ca.is_some() && !args.to.has_tls() {
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    let to = args.to.take().unwrap_or_else(|| {
+        args.provisional.get_or_insert(None);
+        Target::File(args.default_to.take().expect("one of the two is required"))
+    });
+    if let Target::File(path) = &to
+        && path.metadata().is_ok_and(|it| !it.is_file())
+    {
+        let path = path.display();
+        return Err(usage(format!(
+            "{path} is no plain file; for a pipe or a terminal, use `--to -`"
+        )));
+    }
+    if args.ca.is_some() && !to.has_tls() {
         return Err(usage("--ca needs a syslog+tls:// or https:// target"));
     }
-    if args.authorization.is_some() && !args.to.is_http() {
+    if args.authorization.is_some() && !to.is_http() {
         return Err(usage("--authorization needs an http:// or https:// target"));
     }
-    if matches!((&args.provisional, &args.to), (Some(Some(_)), Target::Receiver(_))) {
+    if matches!((&args.provisional, &to), (Some(Some(_)), Target::Receiver(_))) {
         return Err(usage("--provisional takes a file only if the target is one"));
     }
     crate::logs::start()?;
@@ -92,7 +108,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let credentials = Credentials::read(args.ca.as_deref(), args.authorization.as_deref())?;
     let state = args.state.unwrap_or_else(|| args.cluster.dir.join("forwarded"));
-    match args.to {
+    match to {
         target if args.incidents => {
             let mut relay = IncidentRelay::open(target, &credentials, &state, limit)?;
             start(Box::new(move |access| relay.run(access, patience)));

@@ -1,9 +1,10 @@
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use seine_cluster::{KeeperInfo, MemoryLimit};
-use seine_console::Site;
+use seine_console::{DEFAULT_ADDRESS, DEFAULT_WORKER_ADDRESS, Site};
 use seine_local::{Local, Node, Roster};
 use seine_net::Role;
 use seine_node::{Access, run_keeper, run_worker};
@@ -78,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let listen = args.listen.clone().unwrap_or(me.address.to_string());
             let mut own = access.clone();
             own.seeds.insert(0, me.address.clone());
-            let http = serve(&args, &me.name, Site::keeper(&me.name, own))?;
+            let http = serve(&args, &me.name, DEFAULT_ADDRESS, Site::keeper(&me.name, own))?;
             enter(&args, &me.name, Role::Keeper, &me.address, &http)?;
             run_keeper(&access, me, &listen, data, memory, stop)?;
         }
@@ -86,7 +87,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
             let name = args.name.clone().unwrap_or_else(host);
             let cores = std::thread::available_parallelism()?.get() as u32;
-            let http = serve(&args, &name, Site::worker(&name, access.clone()))?;
+            let http =
+                serve(&args, &name, DEFAULT_WORKER_ADDRESS, Site::worker(&name, access.clone()))?;
             enter(&args, &name, Role::Worker, &http, &http)?;
             let capacity = args.workers.map_or(cores, NonZero::get);
             run_worker(&access, name, capacity, memory, stop).map_err(follow_upgrade)?;
@@ -119,14 +121,14 @@ fn keeper(args: &Args, access: &Access, name: &str) -> anyhow::Result<KeeperInfo
 }
 
 /// Returns the address. A local cluster's node keeps its last port, unless that has been taken.
-fn serve(args: &Args, name: &str, site: Site) -> anyhow::Result<String> {
+fn serve(args: &Args, name: &str, usual: SocketAddr, site: Site) -> anyhow::Result<String> {
     let preferred = match &args.local {
         Some(dir) => {
             let listed = Roster::new(dir).nodes()?.into_iter().find(|node| node.name == name);
             let last = listed.and_then(|node| node.http.parse().ok());
             last.or_else(|| seine_local::free_address().parse().ok())
         }
-        None => Some(seine_console::DEFAULT_ADDRESS),
+        None => Some(usual),
     };
     let server = args.http.bind_for_node(preferred)?;
     let address = server.address();

@@ -33,7 +33,7 @@ pub struct Args {
     dir: PathBuf,
 
     /// One of the first keepers of a cluster across machines
-    #[arg(long = "keeper", value_name = "NAME=HOST:PORT", value_parser = init::keeper, conflicts_with_all = ["keepers", "worker_nodes", "memory"])]
+    #[arg(long = "keeper", value_name = "NAME=HOST:PORT", value_parser = init::keeper, conflicts_with_all = ["keepers", "worker_nodes", "memory", "history"])]
     founders: Vec<KeeperInfo>,
 
     #[command(flatten)]

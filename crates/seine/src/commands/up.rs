@@ -61,7 +61,7 @@ pub struct Pool {
     #[arg(long, value_name = "DURATION", value_parser = history)]
     pub history: Option<History>,
 
-    /// Delete the oldest of it beyond this size, such as 100GiB [default: a tenth of its disk]
+    /// Delete the oldest of it beyond this size, such as 100GiB [default: as it is, and at first a tenth of its disk]
     #[arg(long, value_name = "SIZE", value_parser = super::archive::size, requires = "history")]
     pub history_size: Option<u64>,
 
@@ -104,8 +104,16 @@ pub fn run(Args { cluster: ClusterArgs { dir }, pool }: Args) -> anyhow::Result<
     announce(&local, &status).map(|()| ExitCode::SUCCESS)
 }
 
-pub fn announce(local: &Local, status: &Status) -> anyhow::Result<()> {
+pub fn warn(local: &Local, status: &Status) -> anyhow::Result<()> {
     crate::drain::warn_if_undrained(status);
+    if let Some(why) = local.archiver_failure()? {
+        eprintln!("warning: no flow history is stored, since {why}");
+    }
+    Ok(())
+}
+
+pub fn announce(local: &Local, status: &Status) -> anyhow::Result<()> {
+    warn(local, status)?;
     let (workers, nodes) = (status.workers, status.worker_nodes.len());
     let keepers = status.keepers.iter().filter(|keeper| !keeper.retired).count();
     eprintln!("Ready. Workers: {workers}. Worker nodes: {nodes}. Keepers: {keepers}.");
@@ -196,13 +204,7 @@ impl Pool {
         let status = local.up(&mut client)?;
         self.apply_rules(&mut client)?;
         match self.history {
-            Some(History::For(keep)) => {
-                // The keepers share that disk, and would refuse frames if it filled.
-                let disk = rustix::fs::statvfs(&local.access.dir)?;
-                let bytes =
-                    self.history_size.unwrap_or((disk.f_blocks * disk.f_frsize / 10).max(1 << 20));
-                local.keep_history(&mut client, keep, bytes)?
-            }
+            Some(History::For(keep)) => local.keep_history(&mut client, keep, self.history_size)?,
             Some(History::Off) => local.end_history(&mut client)?,
             None => {}
         }

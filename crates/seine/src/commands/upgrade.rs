@@ -8,7 +8,7 @@ use seine_node::{Client, program};
 
 use super::up::READY_WITHIN;
 use crate::args::{ClusterArgs, patience};
-use crate::drain::{OtherBuild, warn_if_undrained};
+use crate::drain::{guarded, running_build};
 use crate::exit::usage;
 
 /// Switch a cluster on this machine to this program's build, all nodes at once
@@ -37,20 +37,23 @@ pub fn run(Args { cluster, with, no_drain }: Args) -> anyhow::Result<ExitCode> {
                      reload each ingress, run `seine drain`, and then restart all keepers at once";
     let mut local = Local::open(&cluster.dir)?.ok_or_else(|| usage(elsewhere))?;
     local.skips_drain |= no_drain;
-    if no_drain { switch_after(&local, || Ok(())) } else { switch(&local, with.as_deref()) }
+    match no_drain {
+        true => guarded(|_| switch_after(&local, || Ok(()))),
+        false => switch(&local, with.as_deref()),
+    }
 }
 
 pub fn switch(local: &Local, with: Option<&Path>) -> anyhow::Result<ExitCode> {
-    switch_after(local, || {
-        let nodes = local.of_other_builds()?;
-        // They may be what an interrupted upgrade has left, after its drain.
-        if !local.may_be_at_work(&nodes)? {
-            return Ok(local.check_drained()?);
-        }
-        let program = with.map_or_else(|| nodes[0].running_program(), Path::to_owned);
-        OtherBuild { program: &program, dir: &local.access.dir }.drain().context(
-            "nothing was stopped, since the cluster cannot be drained (see --with and --no-drain)",
-        )
+    guarded(|interruption| {
+        switch_after(local, || {
+            // They may be what an interrupted upgrade has left, after its drain.
+            if !local.may_be_at_work(&local.of_other_builds()?)? {
+                return Ok(local.check_drained()?);
+            }
+            running_build(local, with)?.drain(interruption).context(
+                "nothing was stopped, since the cluster cannot be drained (see --with and --no-drain)",
+            )
+        })
     })
 }
 
@@ -63,7 +66,7 @@ fn switch_after(
     drain()?;
     let status =
         local.upgrade(&mut Client::connect(&local.access, patience(Some(READY_WITHIN)))?)?;
-    warn_if_undrained(&status);
+    super::up::warn(local, &status)?;
     let (build, seconds) = (program::build(), began.elapsed().as_secs_f64());
     eprintln!("Ready after {seconds:.1} s, with build {build}. Nodes replaced: {replaced}.");
     Ok(ExitCode::SUCCESS)

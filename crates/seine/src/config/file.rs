@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use clap::{Arg, ArgAction, Command};
+use seine_archive::Place;
 use seine_forward::Target;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
@@ -139,9 +140,13 @@ impl ConfigParser<'_> {
         let (kind, folder) = (arg.get_value_parser().type_id(), self.path.with_file_name(""));
         let in_folder = |file: &str| if file == "-" { file.into() } else { folder.join(file) };
         let is_file = || matches!(Target::parse(text.clone().into()), Ok(Target::File(_)));
+        let is_folder = || matches!(text.parse(), Ok(Place::Folder(_)));
         if arg.get_long() == Some("read") {
             args::source_from(&folder, &text)
-        } else if kind == TypeId::of::<PathBuf>() || kind == TypeId::of::<Target>() && is_file() {
+        } else if kind == TypeId::of::<PathBuf>()
+            || kind == TypeId::of::<Target>() && is_file()
+            || kind == TypeId::of::<Place>() && is_folder()
+        {
             in_folder(&text).into()
         } else if kind == TypeId::of::<args::ListFile>()
             && let Some((name, file)) = text.split_once('=')

@@ -1,7 +1,10 @@
 //! Holds a cluster's time until all its state is saved, so that the next build replays nothing.
 
+mod guard;
 mod other_build;
+mod stragglers;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -10,15 +13,20 @@ use std::{io, thread};
 use anyhow::Context;
 use seine_cluster::status::{ProblemKind, Status};
 use seine_cluster::{DrainUntil, Request};
+use seine_local::Local;
 use seine_node::timers::GLANCE_EVERY;
 use seine_node::{Client, problems};
 
+pub use self::guard::guarded;
 pub use self::other_build::OtherBuild;
 use crate::args::patience;
 use crate::exit::stop_on_signal;
 
 /// A drain for an upgrade is given up once it has made no progress for this long.
 pub const STALLS_AFTER: Duration = Duration::from_secs(30);
+
+const HAS_GONE_ON: &str = "time has gone on, as it does if a spool fills, if the drain is \
+                           cancelled, or if this command is not heard for 5 s";
 
 /// One look at a drain.
 struct Progress {
@@ -29,11 +37,15 @@ struct Progress {
 }
 
 /// Lets a command that is interrupted end its hold on time first.
-struct Interruption(Arc<AtomicBool>);
+pub struct Interruption(Arc<AtomicBool>);
 
 impl Interruption {
     fn catch() -> io::Result<Self> {
         stop_on_signal().map(Self)
+    }
+
+    fn has_come(&self) -> bool {
+        self.0.load(Relaxed)
     }
 
     fn wait(
@@ -44,7 +56,7 @@ impl Interruption {
         let (mut patience, mut last) = (patience(Some(stalls_after)), (None, Instant::now()));
         loop {
             let Progress { is_done, figures, problems } = look()?;
-            anyhow::ensure!(!self.0.load(Relaxed), "interrupted");
+            anyhow::ensure!(!self.has_come(), "interrupted");
             if is_done {
                 return Ok(());
             } else if last.0 != Some(figures) {
@@ -64,21 +76,35 @@ impl Drop for Interruption {
     }
 }
 
-/// For a cluster that runs this build. If it fails, time goes on.
+/// For a cluster that runs this build. If it fails or dies, time goes on.
 pub fn drain(client: &mut Client, until: DrainUntil, stalls_after: Duration) -> anyhow::Result<()> {
     client.status()?;
     let interruption = Interruption::catch()?;
-    let asked = client.make_change(Request::Drain(Some(until)))?;
+    let asked = client.make_change(Request::Drain(Some(DrainUntil::Lapse)))?;
     let drained = interruption.wait(stalls_after, || {
+        client.make_change(Request::KeepDrain(DrainUntil::Lapse))?;
         let mut status = client.wait_until(|status| status.index >= asked)?;
-        let drain = status.drain.context("time has gone on, as it does for a spool that fills")?;
+        let drain = status.drain.context(HAS_GONE_ON)?;
         status.named_problems.retain(|it| it.kind != ProblemKind::Draining);
         let figures =
             [status.saved_ns, status.trimmed_ns, drain.disk_bytes, drain.stores_left as u64];
         Ok(Progress { is_done: drain.is_done, figures, problems: problems(&status) })
     });
-    // If this fails too, the status names the hold.
-    drained.inspect_err(|_| drop(cancel(client)))
+    // If this fails too, the hold lapses.
+    drained.inspect_err(|_| drop(cancel(client)))?;
+    let kept = client.make_change(Request::KeepDrain(until))?;
+    let drain = client.wait_until(|status| status.index >= kept)?.drain;
+    drain.map(drop).context(HAS_GONE_ON)
+}
+
+/// Of a cluster on this machine that runs another build, whose program is `with` or that of a node.
+pub fn running_build<'a>(local: &'a Local, with: Option<&Path>) -> anyhow::Result<OtherBuild<'a>> {
+    let open = |program: &Path| OtherBuild::open(program, &local.access.dir);
+    let of_a_node = || {
+        let nodes = local.of_other_builds()?;
+        nodes.iter().find_map(|it| open(&it.running_program()).ok()).context("no node runs")
+    };
+    with.map_or_else(of_a_node, open)
 }
 
 pub fn warn_if_undrained(status: &Status) {

@@ -31,7 +31,7 @@ impl Scene {
 #[test]
 fn a_drain_and_a_switch_lose_nothing_and_keep_the_delay_of_a_recovery() {
     for (until, build) in
-        [(DrainUntil::Upgrade, "next"), (DrainUntil::Restart, "next"), (DrainUntil::Restart, "")]
+        [(DrainUntil::Upgrade, "next"), (DrainUntil::Lapse, "next"), (DrainUntil::Lapse, "")]
     {
         stage(3, 2, [busy(1, 0.1, 0.0..16.0), busy(2, 0.1, 0.0..16.0)]).play(|scene| {
             scene.writer(EAST);
@@ -65,6 +65,28 @@ fn a_drain_outlasts_deaths_a_reshape_and_a_restart_of_its_own_build_until_it_is_
     });
 }
 
+#[test]
+fn a_drain_lasts_while_it_is_renewed_whoever_leads_and_then_lapses() {
+    stage(3, 2, [busy(1, 0.1, 0.0..50.0)]).play(|scene| {
+        scene.writer(EAST);
+        scene.at(3.0);
+        scene.request(Request::Drain(Some(DrainUntil::Lapse)));
+        let horizon = scene.await_drain(3.0);
+        for second in 0..21 {
+            scene.request(Request::KeepDrain(DrainUntil::Lapse));
+            if second % 7 == 1 {
+                scene.pause(&[scene.leader("control")], 3.0);
+            }
+            scene.pass(1.0);
+        }
+        assert_eq!(scene.await_drain(1.0), horizon);
+        scene.until(10.0, |status| status.drain.is_none());
+        scene.request(Request::KeepDrain(DrainUntil::Upgrade));
+        scene.never(2.0, |status| status.drain.is_some());
+        scene.assert_is_whole();
+    });
+}
+
 /// Nothing but the drain itself then changes in what control tells the keepers.
 #[test]
 fn a_drain_ends_though_every_shard_was_already_saved_at_the_horizon() {
@@ -88,7 +110,7 @@ fn a_drain_ends_at_any_moment_after_a_restart_or_a_move_of_runners() {
         scene.writer(WEST);
         scene.at(2.0);
         for (turn, wait) in [0.0, 0.3, 0.9, 1.4, 2.0, 3.1].repeat(2).into_iter().enumerate() {
-            scene.request(Request::Drain(Some(DrainUntil::Restart)));
+            scene.request(Request::Drain(Some(DrainUntil::Lapse)));
             scene.pass(0.5);
             scene.until(15.0, is_drained);
             if turn < 6 {

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""docs/history.md: the history is personal data, and stays on "until an operator turns it off".
+
+One of two taps is away when `seine archive --off` says "The flow history is off". A subscriber then makes 30 connections on the other.
+The tap returns. With `control` it has returned before the command."""
+
+import signal
+import time
+
+from lib import base
+from lib import history_rig as rig
+from lib.base import CONTROL, D, must, say, spawn
+from lib.local import cli, wait_for_taps
+from lib.taps import send, tap
+
+
+def connect(net):
+    for i in range(30):
+        send("east", [f for _, f in rig.visit(0, f"10.{net}.0.{1 + i}", "192.0.2.7")])
+
+
+def body():
+    rig.up("--tune", "archive_after_ms=500", "--shards", 16)
+    rig.archiver("a1")
+    tap("east", "west", witness=False)
+    taps = {n: spawn(n, base.S, "ingest", "--dir", D, "-i", f"{n}={n}", "--ring", "32MiB") for n in ("east", "west")}
+    wait_for_taps("east", "west")
+    connect(1)
+    assert rig.stored(30, t=30)
+    if not CONTROL:
+        taps["west"].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    off = must(cli("archive", "--off"))
+    say(off.stderr.strip(), rig.history())
+    time.sleep(3)
+    connect(2)
+    time.sleep(3)
+    taps["west"].send_signal(signal.SIGCONT)
+    time.sleep(12)
+    later = rig.flows("--host", "10.2.0.0/16", place=rig.A).records.total()
+    return later and f"{later} flows that began 3 s after the history was off are stored"
+
+
+base.main(body)
