@@ -205,7 +205,8 @@ function facet(rule, count) {
 
 /** @param {Alert} alert */
 export function row(alert) {
-  const cell = (/** @type {string} */ text) => titled(el("td", "mono", ...linkedInRow(text)), text);
+  const cell = (/** @type {string} */ text) =>
+    titled(el("td", "mono", ...linkedInRow(text, alert.owner)), text);
   const doubt = alert.spoofable === "true" ? [" ", el("span", "badge idle", "spoofable")] : [];
   const way = alert.direction ? [" ", el("span", `badge ${alert.direction}`, alert.direction)] : [];
   const mark = alert.isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];

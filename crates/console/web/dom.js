@@ -179,9 +179,9 @@ export function watchAim(list) {
 const DOUBLE_CLICK_MS = 500;
 const DOUBLE_CLICK_PIXELS = 8;
 
-/** The first click of a double one may open or close a dialog. The second must not press what that brings. */
+/** The first click of a double one may open or close a dialog, or open a host's page. The second must not press what that brings. */
 export function guardDialogs() {
-  /** @type {{ click: MouseEvent, dialog: Element | null } | undefined} */
+  /** @type {{ click: MouseEvent, dialog: Element | null, isOnHost: boolean } | undefined} */
   let last;
   const guard = (/** @type {MouseEvent} */ click) => {
     // A key's click has no detail.
@@ -191,10 +191,10 @@ export function guardDialogs() {
       last !== undefined &&
       (click.detail > 1 || click.timeStamp - last.click.timeStamp < DOUBLE_CLICK_MS) &&
       Math.hypot(click.x - last.click.x, click.y - last.click.y) < DOUBLE_CLICK_PIXELS;
-    if (isSecond && dialog !== last?.dialog) {
+    if (isSecond && (dialog !== last?.dialog || last.isOnHost)) {
       click.preventDefault();
       click.stopPropagation();
-    } else last = { click, dialog };
+    } else last = { click, dialog, isOnHost: click.target.matches("a.address") };
   };
   addEventListener("click", guard, { capture: true });
 }

@@ -69,7 +69,7 @@ async function fetchAlert(offset) {
 }
 
 /** @param {Alert} alert */
-function fields({ record, time, client, server }) {
+function fields({ record, time, client, server, owner }) {
   /** @type {Record<string, string | undefined>} */
   const fields = {
     time: `${time} UTC`,
@@ -83,7 +83,9 @@ function fields({ record, time, client, server }) {
     fields[Object.hasOwn(fields, name) ? `${name} (evidence)` : name] = values.join("\n");
   }
   return Object.entries(fields).flatMap(([name, value]) =>
-    value ? [el("dt", "", name.replaceAll("_", " ")), el("dd", "mono", ...linked(value))] : [],
+    value
+      ? [el("dt", "", name.replaceAll("_", " ")), el("dd", "mono", ...linked(value, owner))]
+      : [],
   );
 }
 
@@ -96,7 +98,7 @@ function show(offset, found) {
   const [alert, why] = typeof found === "string" ? [null, found] : [found, ""];
   mayChange ||= alert?.isProvisional ?? false;
   byId("evidence-title").textContent = alert?.title ?? `Alert ${offset}`;
-  fill("evidence-summary", [el("span", "", ...linked(alert?.summary ?? why))]);
+  fill("evidence-summary", [el("span", "", ...linked(alert?.summary ?? why, alert?.owner))]);
   byId("evidence-source").textContent = SOURCES[alert?.spoofable ?? ""] ?? "";
   byId("evidence-source").className = alert?.spoofable === "true" ? "warn" : "calm";
   byId("evidence-rule").dataset["describes"] = alert?.rule ?? "";

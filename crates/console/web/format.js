@@ -33,3 +33,10 @@ export const utc = (unixMs) => new Date(unixMs).toISOString().replace("T", " ").
 
 /** @param {string} time as in a record, or from `utc` */
 export const minute = (time) => time.slice(0, 16).replace("T", " ");
+
+/**
+ * Spells out the signs that would hide or reorder what somebody has typed.
+ * @param {string} text
+ */
+export const visible = (text) =>
+  text.replace(/[\p{Cc}\p{Bidi_Control}]/gu, (sign) => `\\u{${sign.charCodeAt(0).toString(16)}}`);

@@ -1,11 +1,13 @@
 // One host's page: its alerts and flows over time, its peers and names, and who answered it. It is
 // open whenever the page's address names a host.
 
+/** @import { Owner } from "./links.js" */
 /** @import { Alert } from "./record.js" */
 /** @import { FlowRecord, Found, Overview, Tallies } from "./types" */
 
 import {
   ask,
+  askText,
   byId,
   download,
   el,
@@ -19,19 +21,29 @@ import {
 import { openAlert } from "./evidence.js";
 import { bytes, counted, duration, short, utc, whole } from "./format.js";
 import { HOST_FILTERS, linked, linkedInRow } from "./links.js";
-import { endpoint, readAlert } from "./record.js";
+import { endpoint, readAlert, readAlerts } from "./record.js";
 import { bindForm, changeView, view, watchView } from "./view.js";
 
 const EVENT_COLUMNS = 7;
 const LISTED_FLOWS = 100;
 const LISTED_ALERTS = 500;
+const RETRY_MS = 3000;
 const DEFAULT_SPAN = "24h";
 /** Each parameter of the API, and the name of its field. */
-const FIELDS = { host: "host", peer: "peer", name: "domain", answered: "replied", until: "to" };
+const FIELDS = {
+  host: "host",
+  peer: "peer",
+  name: "domain",
+  answered: "replied",
+  until: "to",
+  zone: "zone",
+};
 
 /** The question that the page stands for. */
 let query = "";
 let asked = 0;
+/** When a search that found the cluster or its archivers away is made again. */
+let retryAt = Infinity;
 
 function wantedQuery() {
   const given = Object.entries(FIELDS).map(([name, field]) => [name, view().get(field) ?? ""]);
@@ -45,42 +57,66 @@ const unixMs = (time) => Date.parse(`${time.slice(0, 23)}Z`);
 /** @param {number} unixMs */
 const second = (unixMs) => utc(unixMs).slice(0, 19);
 
-async function load() {
+/** @param {boolean} isRetry which leaves the last error in place meanwhile */
+async function load(isRetry = false) {
   const mine = ++asked;
   const search = new URLSearchParams(query);
   const words = ["host", "peer"].flatMap((name) => search.get(name) ?? []);
-  for (const name of ["host", "peer", "name", "answered"]) search.delete(name);
+  for (const name of ["host", "peer", "name", "answered", "zone"]) search.delete(name);
   search.set("subject", words.join(" "));
   byId("host-body").ariaBusy = "true";
-  fill("host-note", [new Text("Searching…")]);
-  const [overview, found] = await Promise.all([
-    ask(`api/history/host?limit=${LISTED_FLOWS}&${query}`).catch(reason),
-    ask(`api/search?limit=${LISTED_ALERTS}&${search.toString()}`).catch(reason),
+  if (!isRetry) fill("host-note", [new Text("Searching…")]);
+  retryAt = Infinity;
+  let mayPass = false;
+  const failed = (/** @type {Error} */ error) => {
+    mayPass ||= !(Number(error.cause) < 500);
+    return reason(error);
+  };
+  const [overview, found, open] = await Promise.all([
+    ask(`api/history/host?limit=${LISTED_FLOWS}&${query}`).catch(failed),
+    ask(`api/search?limit=${LISTED_ALERTS}&${search.toString()}`).catch(failed),
+    askText(`api/provisional?newest=${LISTED_ALERTS}&${search.toString()}`).catch(() => ""),
   ]);
   if (mine !== asked) return;
   byId("host-body").ariaBusy = "false";
+  if (mayPass) retryAt = performance.now() + RETRY_MS;
   const failures = [overview, found].filter((answer) => typeof answer === "string");
   fill(
     "host-note",
     [...new Set(failures)].map((why) => el("span", "error", why, " ")),
   );
-  show(
-    typeof overview === "string" ? null : /** @type {Overview} */ (overview),
-    typeof found === "string" ? null : /** @type {Found} */ (found).alerts.map(readAlert),
-  );
+  const history = typeof overview === "string" ? null : /** @type {Overview} */ (overview);
+  const zone = view().get("zone") ?? (history?.records ? String(history.zone) : "");
+  showTitle(zone);
+  const saved =
+    typeof found === "string" ? null : /** @type {Found} */ (found).alerts.map(readAlert);
+  const unsaved = readAlerts(open).filter(({ key }) => !saved?.some((it) => it.key === key));
+  const isInZone = (/** @type {Alert} */ { owner }) => !zone || Number(owner.zone) === Number(zone);
+  show(history, saved && [...unsaved, ...saved].filter(isInZone), saved?.length === LISTED_ALERTS);
+}
+
+export function refreshHost() {
+  if (query && performance.now() >= retryAt) void load(true);
+}
+
+/** @param {string | null} zone */
+function showTitle(zone) {
+  byId("host-title").textContent = `${view().get("host")}${Number(zone) ? ` in zone ${zone}` : ""}`;
 }
 
 /**
  * @param {Overview | null} overview unless the history is off or away
  * @param {Alert[] | null} found unless that search has failed
+ * @param {boolean} hasMore alerts
  */
-function show(overview, found) {
+function show(overview, found, hasMore) {
   const alerts = found ?? [];
   byId("host-history").hidden = byId("host-export").hidden = !overview;
   const flows = overview?.flows ?? [];
+  const owner = { zone: String(overview?.zone), subscriber: subscriber() };
   const events = [
     ...alerts.map((alert) => ({ at: unixMs(alert.record.timestamp), row: alertRow(alert) })),
-    ...flows.map((flow) => ({ at: unixMs(flow.flow.start), row: flowRow(flow) })),
+    ...flows.map((flow) => ({ at: unixMs(flow.flow.start), row: flowRow(flow, owner) })),
   ];
   const rows = events.sort((a, b) => b.at - a.at).map(({ row }) => row);
   const none = [
@@ -89,21 +125,24 @@ function show(overview, found) {
   ].join(" ");
   fill("host-events", rows.length ? rows : [emptyRow(EVENT_COLUMNS, none)]);
   const some = overview && flows.length < overview.records ? "the newest " : "";
-  const named =
-    (alerts.length < LISTED_ALERTS ? "" : "the newest ") + counted(alerts.length, "alert");
-  byId("host-events-note").textContent = overview
-    ? `${named}, and ${some}${counted(flows.length, "flow")}`
-    : named;
+  byId("host-events-note").textContent = [
+    found && (hasMore ? "the newest " : "") + counted(alerts.length, "alert"),
+    overview && some + counted(flows.length, "flow record"),
+  ]
+    .filter(Boolean)
+    .join(", and ");
   if (!overview) return;
 
-  const { coverage, records, began, answered } = overview;
-  const cut = overview.whole ? "" : `\nOnly its newest ${whole(records)} flows are counted here.`;
+  const { coverage, records, began, got, answered } = overview;
+  const cut = overview.whole
+    ? ""
+    : `\nOnly its newest ${whole(records)} flow records are counted here.`;
   byId("host-coverage").textContent = coverage.text + cut;
   byId("host-coverage").className = coverage.share < 1 || cut ? "warn" : "idle";
   const totals = Object.entries({
     "Flows it began": whole(began),
     "Of those, answered": whole(answered),
-    "Flows to it": whole(records - began),
+    "Flows to it": whole(got),
     Sent: bytes(overview.bytes_sent),
     Received: bytes(overview.bytes_received),
   });
@@ -112,9 +151,9 @@ function show(overview, found) {
     totals.map(([name, value]) => el("div", "", el("dt", "", name), el("dd", "", value))),
   );
   draw(overview, alerts);
-  list("host-peers", overview.peers, linked);
+  list("host-peers", overview.peers, (peer) => linked(peer, owner));
   list("host-names", overview.names, (name) => [name]);
-  list("host-answerers", overview.answered_by, linked);
+  list("host-answerers", overview.answered_by, (server) => linked(server, owner));
 }
 
 /**
@@ -176,28 +215,38 @@ function list(id, { total, top }, show) {
   fill(id, rows.length ? rows : [emptyRow(3, "None in this span.")]);
 }
 
-/** @param {string} text */
-const addressCell = (text) => titled(el("td", "mono", ...linkedInRow(text)), text);
+/** The page's host, if that is a block of ports. */
+const subscriber = () => /^[\d.]+:\d+-\d+$/.exec(view().get("host") ?? "")?.[0] ?? "";
+
+/**
+ * @param {string} text
+ * @param {Owner} owner
+ */
+const addressCell = (text, owner) => titled(el("td", "mono", ...linkedInRow(text, owner)), text);
 
 /** @param {Alert} alert */
 function alertRow(alert) {
   const what = alert.summary ? `${alert.title}: ${alert.summary}` : alert.title;
-  const cell = titled(el("td", "", what), what);
+  const mark = alert.isProvisional ? [el("span", "badge warn", "provisional"), " "] : [];
+  const cell = titled(el("td", "", ...mark, what), what);
   cell.colSpan = 3;
   const line = el(
     "tr",
     "alert",
     el("td", "mono note", alert.time),
     el("td", "", severityBadge(alert.record.alert.severity)),
-    addressCell(alert.client),
-    addressCell(alert.server),
+    addressCell(alert.client, alert.owner),
+    addressCell(alert.server, alert.owner),
     cell,
   );
   return onChoice(line, alert.offset, () => openAlert(alert));
 }
 
-/** @param {FlowRecord} record */
-function flowRow({ src_ip, src_port, dest_ip, dest_port, proto, flow, metadata }) {
+/**
+ * @param {FlowRecord} record
+ * @param {Owner} owner
+ */
+function flowRow({ src_ip, src_port, dest_ip, dest_port, proto, flow, metadata }, owner) {
   const variable = (/** @type {string} */ name) =>
     metadata.flowvars.find((it) => name in it)?.[name] ?? "";
   const [outcome, name] = [variable("outcome").replace("_", " "), variable("name")];
@@ -206,8 +255,8 @@ function flowRow({ src_ip, src_port, dest_ip, dest_port, proto, flow, metadata }
     "",
     el("td", "mono note", utc(unixMs(flow.start))),
     el("td", outcome === "answered" ? "" : "note", `${proto}, ${outcome}`),
-    addressCell(endpoint(src_ip, src_port)),
-    addressCell(endpoint(dest_ip, dest_port)),
+    addressCell(endpoint(src_ip, src_port), owner),
+    addressCell(endpoint(dest_ip, dest_port), owner),
     titled(el("td", "mono", name), name),
     el("td", "number", bytes(flow.bytes_toserver)),
     el("td", "number", bytes(flow.bytes_toclient)),
@@ -221,10 +270,11 @@ watchView(() => {
   byId("host").hidden = !host && !byId("host-filters").matches(":focus-within");
   const wanted = host ? wantedQuery() : "";
   if (wanted === query) return;
-  const isOther = new URLSearchParams(query).get("host") !== host;
+  const last = new URLSearchParams(query);
+  const isOther = last.get("host") !== host || last.get("zone") !== view().get("zone");
   query = wanted;
   if (!host) return;
-  byId("host-title").textContent = host;
+  showTitle(view().get("zone"));
   if (isOther) {
     byId("host-history").hidden = true;
     for (const id of ["host-events", "host-events-note"]) fill(id, []);

@@ -3,7 +3,7 @@
 /** @import { Found, Incident, Listing } from "./types" */
 
 import { ask, askText, byId, decide, download, el, fill, reason } from "./dom.js";
-import { counted, utc, whole } from "./format.js";
+import { counted, utc, visible, whole } from "./format.js";
 import { linked, openHost } from "./links.js";
 import { readAlert, readAlerts } from "./record.js";
 import { offerSilence } from "./silences.js";
@@ -27,6 +27,9 @@ let isErrorPassing = false;
 /** @param {Incident} incident */
 const clientOf = ({ source, client_ports, target }) =>
   target === null ? source + (client_ports ? `:${client_ports}` : "") : "";
+
+/** @param {Incident} incident */
+export const ownerOf = ({ zone }) => ({ zone: String(zone ?? 0) });
 
 /** @param {Incident} incident */
 export const actorOf = (incident) =>
@@ -54,13 +57,14 @@ export const openIncident = (id) => changeView("incidents", { incident: [id] }, 
 const isVictim = ({ broken_into, maybe_broken_into }) => broken_into || maybe_broken_into;
 
 /**
- * The search for its alerts. A victim is the server of some, so only its id finds them all.
+ * The search for its alerts. A victim is the server of some, and another zone may have the same
+ * address, so then only its id finds just them.
  * @param {Incident} incident
  */
 const searchOf = (incident) => ({
   rule: incident.rules,
   client: isVictim(incident) ? [] : [clientOf(incident)],
-  subject: [isVictim(incident) ? incident.id : (incident.target?.trim() ?? "")],
+  subject: [isVictim(incident) || incident.zone ? incident.id : (incident.target?.trim() ?? "")],
 });
 
 /** @param {Incident} incident */
@@ -73,12 +77,19 @@ async function newestAlerts(incident) {
   const open = incident.provisional ? await askText(`api/provisional?newest=${newest}`) : "";
   const { alerts } = /** @type {Found} */ (await ask(`api/search?limit=${newest}`));
   const all = [...readAlerts(open), ...alerts.map(readAlert)].slice(0, NEWEST_ALERTS);
-  return all.map(({ time, title, summary, isProvisional, record }) => {
+  return all.map(({ time, title, summary, isProvisional, record, owner }) => {
     const isSuffered = isVictim(incident) && record.src_ip !== incident.source;
     const what = isSuffered ? `${title}, by ${record.src_ip}` : title;
     const text = summary ? `${what}: ${summary}` : what;
     const mark = isProvisional ? [" ", el("span", "badge warn", "provisional")] : [];
-    return el("li", "", el("span", "mono note", time.slice(0, 19)), " ", ...linked(text), ...mark);
+    return el(
+      "li",
+      "",
+      el("span", "mono note", time.slice(0, 19)),
+      " ",
+      ...linked(text, owner),
+      ...mark,
+    );
   });
 }
 
@@ -88,10 +99,10 @@ function show(incident) {
   const { handled_by, handled_at, handled_why } = incident;
   const role = incident.target === null ? (incident.ours ? "our host" : "source") : "target";
   const fields = Object.entries({
-    [role]: linked(incident.target ?? clientOf(incident)),
+    [role]: linked(incident.target ?? clientOf(incident), ownerOf(incident)),
     state: stateBadges(incident),
-    ...(handled_at ? { handled: [`${time(handled_at)} by ${handled_by ?? ""}`] } : {}),
-    ...(handled_why ? { why: [handled_why] } : {}),
+    ...(handled_at ? { handled: [`${time(handled_at)} by ${visible(handled_by ?? "")}`] } : {}),
+    ...(handled_why ? { why: [visible(handled_why)] } : {}),
     attempts: [whole(incident.attempts)],
     rules: [incident.rules.join(", ")],
     direction: [incident.direction ?? "unknown, since no --network is named"],
@@ -124,11 +135,16 @@ function show(incident) {
   byId("incident-flows").hidden = !clientOf(incident);
   byId("incident-flows").onclick = () => {
     const before = Date.parse(`${incident.first_seen.slice(0, 19)}Z`) - FLOWS_BEFORE_MS;
-    openHost(clientOf(incident), { from: [utc(before).slice(0, 19)] });
+    openHost(clientOf(incident), {
+      from: [utc(before).slice(0, 19)],
+      zone: [ownerOf(incident).zone],
+    });
   };
   byId("incident-export").onclick = () =>
-    download(`api/history/evidence?incident=${incident.id}`, `evidence-${incident.id}.txt`).catch(
-      fail,
+    download(`api/history/evidence?incident=${incident.id}`, `evidence-${incident.id}.txt`).then(
+      () => fill("incident-error", []),
+      // That the cluster answers does not mend an archiver.
+      (/** @type {unknown} */ error) => fail(error, false),
     );
   const alerts = incident.provisional ? "alerts" : counted(incident.alerts, "alert");
   byId("incident-search").textContent = `Show its ${alerts}`;
@@ -139,10 +155,13 @@ function show(incident) {
   };
 }
 
-/** @param {unknown} error */
-function fail(error) {
+/**
+ * @param {unknown} error
+ * @param {boolean} mayPass
+ */
+function fail(error, mayPass = true) {
   byId("incident-error").textContent = reason(error);
-  isErrorPassing = !(error instanceof Error && Number(error.cause) < 500);
+  isErrorPassing = mayPass && !(error instanceof Error && Number(error.cause) < 500);
 }
 
 /** @param {string} id */

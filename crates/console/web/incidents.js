@@ -15,7 +15,7 @@ import {
   watchAim,
 } from "./dom.js";
 import { counted, minute, short, utc, whole } from "./format.js";
-import { actorOf, openIncident, stateBadges } from "./incident.js";
+import { actorOf, openIncident, ownerOf, stateBadges } from "./incident.js";
 import { linkedInRow } from "./links.js";
 import { amendView, bindForm, changeView, view, watchView } from "./view.js";
 
@@ -126,7 +126,7 @@ function row(incident) {
   const line = el(
     "tr",
     "",
-    el("td", "", el("span", "mono", ...linkedInRow(actorOf(incident)))),
+    el("td", "", el("span", "mono", ...linkedInRow(actorOf(incident), ownerOf(incident)))),
     el("td", "", ...way),
     el("td", "", severityBadge(incident.severity)),
     titled(el("td", "number attempts", short(attempts)), whole(attempts)),
@@ -164,7 +164,7 @@ watchView(() => {
 });
 addEventListener("decided", () => void Promise.all([load(false), countOurs()]));
 for (const tab of ["ours", "all"]) {
-  byId(`tab-${tab}`).onclick = () => changeView("incidents", { tab: [tab], top: [] });
+  byId(`tab-${tab}`).onclick = () => changeView("incidents", { tab: [tab], top: [], actor: [] });
 }
 byId("severe").onclick = () => changeView("incidents", { worst: ["1"], top: [] });
 byId("more-incidents").onclick = () => changeView("incidents", { top: [String(rowsWanted() * 4)] });

@@ -8,7 +8,7 @@ import { ask, byId, el, fill, guardDialogs, reason } from "./dom.js";
 import { refreshEvidence } from "./evidence.js";
 import { bytes, short, utc, whole } from "./format.js";
 import { showHealth } from "./health.js";
-import "./host.js";
+import { refreshHost } from "./host.js";
 import { refreshIncident } from "./incident.js";
 import { refreshIncidents } from "./incidents.js";
 import { plot } from "./plots.js";
@@ -61,6 +61,7 @@ function show(status) {
   showHealth(status, rate);
   refreshEvidence();
   refreshIncident();
+  refreshHost();
   void refreshAlerts(status.alerts);
   void refreshProvisional(status.waiting);
   const parts = [refreshIncidents(status.saved_ns), refreshSilences(), refreshRules(status.rules)];

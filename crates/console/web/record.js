@@ -33,6 +33,10 @@ export function readAlert(line) {
     summary: text("summary"),
     /** "true", "false", or empty if the rule does not say. */
     spoofable: text("spoofable"),
+    owner: {
+      zone: text("zone") || "0",
+      subscriber: text("client_ports") && `${record.src_ip}:${text("client_ports")}`,
+    },
     client: endpoint(record.src_ip, record.src_port),
     server: endpoint(record.dest_ip, record.dest_port),
   };

@@ -3,7 +3,7 @@
 /** @import { Silence } from "./types" */
 
 import { ask, byId, decide, el, emptyRow, fill, keyed, reason } from "./dom.js";
-import { minute } from "./format.js";
+import { minute, visible } from "./format.js";
 import { linkedInRow } from "./links.js";
 
 const COLUMNS = 6;
@@ -28,7 +28,12 @@ function row({ id, rule, target, client, server, expires, why }) {
   };
   const what = (rule ?? "any rule") + (target === undefined ? "" : ` on ${target}`);
   const scope = [what, client ?? "any client", server ?? "any server"];
-  const cells = [[why], ...scope.map(linkedInRow), [`until ${minute(expires)}`], [remove]];
+  const cells = [
+    [visible(why)],
+    ...scope.map((text) => linkedInRow(text)),
+    [`until ${minute(expires)}`],
+    [remove],
+  ];
   return keyed(el("tr", "", ...cells.map((cell) => el("td", "", ...cell))), id);
 }
 

@@ -198,7 +198,9 @@ export interface Overview {
   coverage: { share: number; text: string; gaps: { since: string; until: string; text: string }[] };
   whole: boolean;
   records: number;
+  zone: number;
   began: number;
+  got: number;
   answered: number;
   bytes_sent: number;
   bytes_received: number;

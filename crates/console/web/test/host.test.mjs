@@ -113,7 +113,8 @@ inPage("an incident's flows are saved as the command prints them", async (page, 
   const evidence = await saved(page, "#incident-export");
   const rows = (text) => lines(text).filter((line) => !line.startsWith("#"));
   assert.deepEqual(rows(evidence), rows(cluster.seine(`flows --incident ${scan.id} --evidence`)));
-  assert.equal(rows(evidence).length, 1 + flows(`--host ${scan.source}`).length);
+  assert.equal(rows(evidence).length, 1 + flows(`--host ${scan.source} --port 22`).length);
+  assert.doesNotMatch(evidence, /:4444/);
   assert.match(
     evidence,
     new RegExp(`^# Incident ${scan.id}: .*address_scan[^]*^# Coverage: `, "m"),
@@ -154,4 +155,53 @@ inPage("it fits a phone", async (page, shows) => {
   await page.goto(`${cluster.url()}?host=${scan.source}`);
   await shows("#host-peers a");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});
+
+inPage("a double click on an address opens its page, and nothing else", async (page, shows) => {
+  await page.setViewportSize({ width: 1920, height: 1080 });
+  for (const nth of [0, 6, 8]) {
+    await page.goto(cluster.url());
+    const address = page.locator("#incident-rows a").nth(nth);
+    const [text, { x, y }] = [await address.textContent(), await address.boundingBox()];
+    await page.mouse.click(x + 5, y + 5);
+    const opened = page.url();
+    await sleep(200);
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    await shows("#host-title", text);
+    assert.equal(page.url(), opened);
+  }
+});
+
+inPage("a peer's page keeps the span, and the menu leaves it", async (page, shows) => {
+  await page.goto(`${cluster.url()}?host=${scan.source}&from=2026-01-01`);
+  await page.click("#host-peers a");
+  await shows("#host-peers", scan.source);
+  assert.match(page.url(), /from=2026-01-01/);
+  await page.click("nav a");
+  assert.ok(
+    await page.evaluate(() => document.getElementById("host").getBoundingClientRect().top < 0),
+  );
+});
+
+inPage("an error stays while the archivers are away, and then goes", async (page, shows) => {
+  const refuse = (route) => route.fulfill({ status: 503, body: "no archiver" });
+  await page.route(/api\/history/, refuse);
+  await page.goto(`${cluster.url()}?incident=${scan.id}`);
+  await page.click("#incident-export");
+  await shows("#incident-error", "no archiver");
+  for (let left = 3; left; left--) await page.waitForResponse(/api\/incidents\?id=/);
+  assert.deepEqual(await texts(page, "#incident-error"), ["no archiver"]);
+  await page.click("#incident-flows");
+  await shows("#host-note", "no archiver");
+  await page.unroute(/api\/history/, refuse);
+  await shows("#host-coverage", /^Coverage: /);
+});
+
+inPage("a host's page has its provisional alerts", async (page, shows) => {
+  const [alert] = cluster.alerts(`--subject ${scan.source}`);
+  Object.assign(alert.alert.metadata, { provisional: ["west"], window: ["1"] });
+  await page.route(/api\/provisional/, (route) => route.fulfill({ body: JSON.stringify(alert) }));
+  await page.goto(`${cluster.url()}?host=${scan.source}`);
+  await shows("#host-events .alert .badge", "provisional");
 });
