@@ -1,3 +1,5 @@
+Since format 2, progress is kept [for each timeline](the-archives-timelines.md), and control remembers the archive.
+
 # The archive of flows
 The flow history needs a store that takes 1M records a second at 25 bytes each, holds each record once through any fault, and can be read by DuckDB as it is.
 [Its README](../crates/archive/README.md) has the design. Figures are from a shared 32-core machine with a load of about 20, on `Synthetic`'s records.
