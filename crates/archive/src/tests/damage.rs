@@ -85,6 +85,64 @@ fn a_damaged_or_lost_log_is_made_up_from_the_files() {
 }
 
 #[test]
+fn lost_entries_cost_no_record_even_after_later_merges() {
+    for (lost, restarts) in (1..8).flat_map(|lost| [(lost, false), (lost, true)]) {
+        let site = Site::new();
+        let mut archive = site.archiver();
+        let merge = |archive: &mut Archive| {
+            site.wait(2 * HOUR);
+            [(); 3].map(|()| archive.tidy(WEEK).unwrap().files)[2]
+        };
+        save_each(&mut archive, &minutes(0, 0..4));
+        merge(&mut archive);
+        save_each(&mut archive, &minutes(0, 4..7));
+        site.entries()
+            .iter()
+            .rev()
+            .take(lost)
+            .for_each(|it| fs::remove_file(site.path(it)).unwrap());
+        assert_eq!(site.all().0, lines(&minutes(0, 0..7)), "{lost}");
+        archive = if restarts { site.archiver() } else { archive };
+        save_each(&mut archive, &minutes(0, 6..12));
+        assert_eq!(merge(&mut archive), 2);
+        let (found, covered) = site.all();
+        assert_eq!((found, covered.share()), (lines(&minutes(0, 0..12)), 1.0), "{lost}");
+    }
+}
+
+#[test]
+fn without_its_log_an_archive_does_not_claim_what_retention_has_deleted() {
+    let site = Site::new();
+    let mut archive = site.archiver();
+    save_each(&mut archive, &minutes(0, 0..3));
+    site.wait(200 * HOUR);
+    save_each(&mut archive, &minutes(0, 3..6));
+    archive.tidy(WEEK).unwrap();
+    fs::remove_dir_all(site.path(LOG)).unwrap();
+    let (found, covered) = site.all();
+    assert_eq!(
+        (found, covered.held),
+        (lines(&minutes(0, 3..6)), NOON + 180 * SECOND..NOON + 360 * SECOND)
+    );
+}
+
+#[test]
+fn a_missing_file_is_named_for_its_own_span_however_far_its_neighbours_shards_have_come() {
+    let (site, origin) = (Site::new(), Origin { cluster: 7, shards: 2 });
+    for (shard, span) in [(0, 0..20), (1, 0..1), (0, 20..50), (1, 1..2), (1, 2..90), (0, 50..90)] {
+        site.archiver().save(origin, &minutes(shard, span)).unwrap();
+    }
+    fs::remove_file(site.path(&site.keys(FLOWS)[2])).unwrap();
+    let is_named = |minute: u64| {
+        let since = NOON + minute * 60 * SECOND;
+        let filter =
+            Filter { since: Some(since), until: Some(since + SECOND), ..Filter::default() };
+        !site.search(filter).1.unread.is_empty()
+    };
+    assert_eq!([21, 49, 51].map(is_named), [true, true, false]);
+}
+
+#[test]
 fn a_later_format_is_refused_and_left_alone() {
     let (site, _) = three_files();
     let rest = r#""format":3,"entry":[]}"#;
@@ -143,4 +201,35 @@ fn the_sample_of_format_1_is_read_and_added_to() {
     let more = [vec![odd_records()], minutes(0, 60..61)].concat();
     site.archiver().save(ONE_SHARD, &more).unwrap();
     assert_eq!(site.all().0, lines(&more));
+}
+
+/// Each was written by a cluster, and has beside it what that build's `seine flows --json` printed.
+#[test]
+fn the_archives_of_releases_open_whole_and_go_on() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples");
+    for name in ["0.7.0"] {
+        let site = Site::new();
+        copy(&samples.join(name), site.folder.path());
+        let printed = fs::read_to_string(samples.join(format!("{name}.jsonl"))).unwrap();
+        let mut expected = Vec::from_iter(printed.lines().map(String::from));
+        let check = |expected: &mut Vec<String>| {
+            let question = Question::Flows { filter: Filter::default(), only: None };
+            let (mut found, covered) =
+                answer(&site.archiver().searcher(), &question, |it| it.eve_json());
+            found.sort();
+            expected.sort();
+            assert_eq!((&found, covered.unread), (&*expected, vec![]), "{name}");
+        };
+        check(&mut expected);
+        let (more, mut archive) = (minutes(0, 0..2), site.archiver());
+        let id = archive.id().unwrap();
+        save_each(&mut archive, &more);
+        expected.extend(more.iter().flat_map(|it| it.records.iter().map(|it| it.eve_json())));
+        site.wait(1_000 * HOUR);
+        archive.tidy(Retention { keep: Time::MAX, bytes: None }).unwrap();
+        check(&mut expected);
+        fs::remove_dir_all(site.path(LOG)).unwrap();
+        check(&mut expected);
+        assert_eq!(archive.id().unwrap(), id);
+    }
 }

@@ -134,6 +134,17 @@ fn nor_one_whose_neighbour_commits_meanwhile() {
 
 #[test]
 fn a_search_that_stands_still_through_a_merge_finds_each_record_once() {
+    search_through_a_merge(|_| {});
+}
+
+#[test]
+fn so_does_one_at_the_size_limit_where_the_parts_go_at_once() {
+    search_through_a_merge(|site| {
+        site.keys(RETIRED).iter().for_each(|key| site.objects.delete(key).unwrap());
+    });
+}
+
+fn search_through_a_merge(after: fn(&Site)) {
     for step in 0.. {
         let (site, calls) = (Site::new(), Arc::new(AtomicU64::new(0)));
         save_each(&mut site.archiver(), &minutes(0, 0..4));
@@ -142,6 +153,7 @@ fn a_search_that_stands_still_through_a_merge_finds_each_record_once() {
             if counted.fetch_add(1, Ordering::Relaxed) == step {
                 seen.wait(2 * HOUR);
                 assert_eq!(seen.archiver().tidy(WEEK)?.files, 1);
+                after(&seen);
             }
             Ok(())
         }));

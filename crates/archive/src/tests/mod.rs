@@ -1,6 +1,7 @@
 mod damage;
 mod faults;
 mod outside;
+mod restores;
 mod searches;
 mod upkeep;
 
@@ -75,18 +76,23 @@ impl Site {
 }
 
 fn search(searcher: &Searcher, filter: Filter) -> (Vec<String>, Covered) {
+    let (mut found, covered) = answer(searcher, &Question::Flows { filter, only: None }, line);
+    found.sort();
+    (found, covered)
+}
+
+fn answer<T>(searcher: &Searcher, question: &Question, show: fn(Record) -> T) -> (Vec<T>, Covered) {
     let (mut found, mut covered) = (Vec::new(), Covered::default());
-    let searched = searcher.search(&Question::Flows { filter, only: None }, |piece, _| {
+    let searched = searcher.search(question, |piece, _| {
         match piece {
             Some(Piece::Covered(it)) => covered = it,
             Some(Piece::Unread(unread)) => covered.add_unread(unread),
-            Some(Piece::Flows(records)) => found.extend(records.iter().map(line)),
+            Some(Piece::Flows(records)) => found.extend(records.iter().map(show)),
             _ => {}
         }
         ControlFlow::Continue(())
     });
     assert!(searched.unwrap().is_continue());
-    found.sort();
     (found, covered)
 }
 

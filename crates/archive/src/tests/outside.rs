@@ -89,6 +89,11 @@ fn a_bucket_stores_each_record_once_through_races_crashes_and_pauses() {
 
     let site = server.site();
     save_each(&mut site.archiver(), &minutes(0, 0..3));
+    site.archiver().save(ONE_SHARD, &minutes(0, 1440..1441)).unwrap();
+    let since = Filter { since: Some(NOON - HOUR), ..Filter::default() };
+    assert_eq!(site.search(since).0.len(), 80);
+    site.entries().iter().rev().take(2).for_each(|key| site.objects.delete(key).unwrap());
+    assert_eq!(site.all().0.len(), 80);
     site.wait(200 * HOUR);
     assert_eq!((site.archiver().tidy(WEEK).unwrap().files, site.all().0.len()), (0, 0));
 

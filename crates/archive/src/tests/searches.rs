@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seine_inquiry::{Contacts, Refusal, Reply, Request, Step};
+use seine_inquiry::{Contacts, Only, Refusal, Reply, Request, Step};
 use seine_lists::Feed;
 use seine_model::Hosts;
 
@@ -50,6 +50,49 @@ fn every_kind_of_filter_finds_what_a_pass_over_all_records_finds() {
         expected.sort();
         assert!(expected.contains(&line(wanted)), "{filter:?}");
         assert!(site.search(filter.clone()).0 == expected, "{filter:?}");
+    }
+}
+
+#[test]
+fn the_first_and_the_newest_are_those_of_a_pass_over_all_records() {
+    for seed in 0..12 {
+        let (site, mut rng) = (Site::new(), fastrand::Rng::with_seed(seed));
+        let (mut archive, mut reached, mut deliveries) = (site.archiver(), [NOON; 3], Vec::new());
+        // Each shard goes at its own pace, as with several archivers.
+        for _ in 0..rng.usize(1..30) {
+            let shard = rng.u16(..3);
+            let start = reached[usize::from(shard)];
+            reached[usize::from(shard)] += rng.u64(1..900) * SECOND;
+            let span = start..reached[usize::from(shard)];
+            deliveries.push(Synthetic::new(rng.u64(..)).delivery(
+                shard,
+                span,
+                rng.u64(1..400) as _,
+            ));
+            archive
+                .save(Origin { cluster: 7, shards: 3 }, &deliveries[deliveries.len() - 1..])
+                .unwrap();
+            site.wait(rng.u64(..HOUR / 2));
+            archive.tidy(WEEK).unwrap();
+        }
+        for _ in 0..6 {
+            let [since, until] =
+                [0, 1].map(|nth| rng.bool().then(|| NOON + nth * HOUR / 4 + rng.u64(..HOUR / 4)));
+            let filter = Filter { since, until, answered: rng.bool(), ..Filter::default() };
+            let records =
+                deliveries.iter().flat_map(|it| it.records.iter()).filter(|it| filter.passes(it));
+            let mut starts = Vec::from_iter(records.map(|it| it.start / 1000));
+            let (most, is_first) = (1 << rng.u8(..12), rng.bool());
+            starts.sort_by_key(|&start| if is_first { start } else { !start });
+            starts.truncate(most);
+            let only = Some(if is_first { Only::First(most) } else { Only::Newest(most) });
+            let question = Question::Flows { filter, only };
+            assert_eq!(
+                answer(&archive.searcher(), &question, |it| it.start / 1000).0,
+                starts,
+                "{seed}"
+            );
+        }
     }
 }
 
