@@ -24,6 +24,8 @@ struct Seen {
     recurs: bool,
     /// No earlier twin can have escaped the capture.
     is_watched: bool,
+    /// As [`Sightings::sum`], just before it first came.
+    sum_before: u32,
 }
 
 impl Seen {
@@ -75,30 +77,41 @@ pub(super) struct Sightings {
     /// When that was last raised, and the lowest that it has lately been.
     raised_at: Time,
     low_limit: u32,
+    /// The wrapping sum of all hashes so far.
+    pub sum: u32,
 }
 
 impl Sightings {
     pub fn new() -> Self {
-        Self { by_hash: HashMap::default(), limit: u32::MAX, raised_at: 0, low_limit: u32::MAX }
+        Self {
+            by_hash: HashMap::default(),
+            limit: u32::MAX,
+            raised_at: 0,
+            low_limit: u32::MAX,
+            sum: 0,
+        }
     }
 
     /// The capture has had every frame since `whole_since`.
     pub fn note(&mut self, hashes: &[u32], times: &[Time], whole_since: Time) {
         let watched_from = whole_since.max(self.raised_at).saturating_add(OVERLAP);
+        let mut sum = self.sum;
         for (&hash, &time) in hashes.iter().zip(times) {
             if hash <= self.limit {
-                self.sight(hash, time, watched_from <= time);
+                self.sight(hash, time, watched_from <= time, sum);
             }
+            sum = sum.wrapping_add(hash);
         }
+        self.sum = sum;
     }
 
     #[inline(never)]
-    fn sight(&mut self, hash: u32, time: Time, is_watched: bool) {
+    fn sight(&mut self, hash: u32, time: Time, is_watched: bool, sum_before: u32) {
         match self.by_hash.get_mut(&hash).filter(|seen| time <= seen.last + OVERLAP) {
             Some(seen) => (seen.last, seen.recurs) = (time, true),
             None => {
-                self.by_hash
-                    .insert(hash, Seen { first: time, last: time, recurs: false, is_watched });
+                let seen = Seen { first: time, last: time, recurs: false, is_watched, sum_before };
+                self.by_hash.insert(hash, seen);
             }
         }
         if self.by_hash.len() > MOST_FOLLOWED {
@@ -106,6 +119,11 @@ impl Sightings {
             self.low_limit = self.low_limit.min(self.limit);
             self.by_hash.retain(|hash, _| *hash <= self.limit);
         }
+    }
+
+    /// The wrapping sum of the hashes from a sampled frame on.
+    pub fn sum_from(&self, hash: u32) -> Option<u32> {
+        Some(self.sum.wrapping_sub(self.by_hash.get(&hash)?.sum_before))
     }
 
     pub fn shift(&mut self, shift: i64) {

@@ -5,9 +5,10 @@
 //! [`edge`] lists each frame that the journal has, and this capture strikes out one of its own for
 //! each. None of that needs the two to hold their frames in the same order.
 //!
-//! Where the lag is unknown or the edge does not fit, it starts where it is surely later, and that
+//! Equal frames that their times leave in doubt get a [`count`]. Where the lag is unknown or the edge does not fit, it starts where it is surely later, and that
 //! is a gap.
 
+mod count;
 mod edge;
 mod lag;
 mod sums;
@@ -97,7 +98,11 @@ impl Window {
             Lag::Awaited => (WAIT, None),
             Lag::Unknown => (self.without_lag(mark)?, None),
             found @ (Lag::Known(lag) | Lag::Told(lag)) => {
-                match self.cut(mark, lag, matches!(found, Lag::Told(_)))? {
+                let mut cut = self.cut(mark, lag, matches!(found, Lag::Told(_)))?;
+                if let None | Some(Seam::Doubtful(..)) = cut {
+                    cut = self.count(mark, lag)?.map(Seam::Whole).or(cut);
+                }
+                match cut {
                     Some(seam) => (seam, Some(lag)),
                     None => (self.without_lag(mark)?, Some(lag)),
                 }

@@ -27,8 +27,7 @@ pub(super) struct Trail {
     /// The hash and time of each frame since `edge_from`.
     edge: VecDeque<(u32, Time)>,
     edge_from: Time,
-    /// The wrapping sum of all hashes, and what it was at earlier times.
-    sum: u32,
+    /// What the wrapping sum of all hashes was at earlier times.
     sums: VecDeque<(Time, u32)>,
     sightings: Sightings,
     probe: Option<Sighting>,
@@ -44,7 +43,6 @@ impl Trail {
             until: since,
             edge: VecDeque::new(),
             edge_from: since,
-            sum: 0,
             sums: VecDeque::new(),
             sightings: Sightings::new(),
             probe: None,
@@ -69,8 +67,8 @@ impl Trail {
         self.sightings.note(hashes, times, self.since.max(lossless_since));
         let sample = self.sightings.sample(self.until);
         self.probe = sample.first().copied();
+        mark.sums = self.sum_up(&sample);
         mark.sample = Some(sample);
-        mark.sums = self.sum_up(hashes);
     }
 
     /// The slowest pace that was broken by a silence which shows or ends in this chunk.
@@ -119,13 +117,17 @@ impl Trail {
         }
     }
 
-    fn sum_up(&mut self, hashes: &[u32]) -> Vec<(Time, u32)> {
-        self.sum = hashes.iter().copied().fold(self.sum, u32::wrapping_add);
+    /// Some begin at chunks' ends, and the others with those frames of the sample that came only once.
+    fn sum_up(&mut self, sample: &[Sighting]) -> Vec<(Time, u32)> {
         self.sums.retain(|(time, _)| time + FAR + SUMS_APART > self.until);
-        let since = |&(time, sum): &(Time, u32)| (time, self.sum.wrapping_sub(sum));
-        let sums = Vec::from_iter(self.sums.iter().filter(|_| self.is_paired).map(since));
+        let since = |&(time, sum): &(Time, u32)| (time, self.sightings.sum.wrapping_sub(sum));
+        let single = sample.iter().filter(|it| !it.recurs && it.time + FAR > self.until);
+        let anchored = single.filter_map(|it| Some((it.time, self.sightings.sum_from(it.hash)?)));
+        let all = self.sums.iter().map(since).chain(anchored);
+        let mut sums = Vec::from_iter(all.filter(|_| self.is_paired));
+        sums.sort_by_key(|(time, _)| *time);
         if self.sums.back().is_none_or(|(time, _)| time + SUMS_APART <= self.until) {
-            self.sums.push_back((self.until, self.sum));
+            self.sums.push_back((self.until, self.sightings.sum));
         }
         sums
     }

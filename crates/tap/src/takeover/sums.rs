@@ -119,6 +119,7 @@ impl Window {
         let hole_end = holes.rfind(is_hole).map_or(0, |it| it.outline.until);
         mark.sums.iter().copied().filter(move |&(time, _)| {
             own_from < time
+                && mark.sample().iter().all(|anchor| anchor.time != time)
                 && hole_end <= ours(time)
                 && self.is_whole_in(ours(time).saturating_sub(NEAR / 2)..seam)
         })

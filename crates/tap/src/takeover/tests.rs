@@ -130,6 +130,25 @@ fn equal_frames_that_lie_closer_than_the_mirrors_agree_are_listed_and_none_is_do
 
 /// Each frame is held up by a time of its own, as when a card's queues are read apart.
 #[test]
+fn such_frames_are_counted_from_those_that_came_only_once() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for (apart, left_out) in [(150, 0), (1_700, 0), (150, 3)] {
+        let theirs = wire(MS / 3, |n| if n % apart == 0 { n } else { 1 });
+        let (mut ours, mut delay) = (delayed(&theirs, 300 * MS), 0);
+        for frame in &mut ours {
+            delay = rng.u64(..3 * MS).max(Time::saturating_sub(delay, MS / 4));
+            frame.0 += delay;
+        }
+        ours.drain(23_710..23_710 + left_out);
+        let (seam, had) = seam(&theirs, &ours, 1, 0..16 * SECOND);
+        match left_out {
+            0 => assert_eq!(seam, Seam::Whole(Settled::before(had))),
+            _ => assert!(matches!(seam, Seam::Doubtful(..)), "the anchors disagree: {seam:?}"),
+        }
+    }
+}
+
+#[test]
 fn no_order_among_frames_is_needed() {
     let rng = &mut fastrand::Rng::with_seed(1);
     for (series, lag) in [(0, 0), (1, 0), (1, 700 * MS), (1, 2_200 * MS)] {
