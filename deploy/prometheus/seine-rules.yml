@@ -133,7 +133,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: The source {{ $labels.source }} has lost its ingress, and alerts may be waiting for it. Bring it back, or end it with `seine seal {{ $labels.source }}`.
+          summary: The source {{ $labels.source }} has lost its ingress or was stopped, so its traffic is unwatched and alerts may be waiting for it. Bring it back, or end it with `seine seal {{ $labels.source }}`.
 
       - alert: SeineSourceBehind
         expr: max by (job, kind, subject) (seine_cluster_problem{kind="source_behind"}) == 1

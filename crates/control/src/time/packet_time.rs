@@ -132,7 +132,11 @@ impl PacketTime {
             _ => guess,
         };
         let has_heard_all = control.map.sources.iter().all(|(id, info)| {
-            control.progress[id].streams.open.is_empty() || taps.of(&info.name).is_recent(now)
+            let (source, ingresses) = (&control.progress[id], taps.of(&info.name));
+            // A successor that has counted nothing cannot speak for the one that it is to replace.
+            source.streams.open.is_empty()
+                || ingresses.is_recent(now)
+                    && (ingresses.have_counted() || ingresses.have_all_spoken(source))
         });
         let is_sure = count.map_or(has_heard_all, |(earliest, latest)| {
             latest.is_some_and(|latest| latest.saturating_sub(earliest) <= NARROW_COUNT)

@@ -141,6 +141,10 @@ impl Ingresses {
         self.by_capture.values().filter_map(|it| counted(&it.report)).max()
     }
 
+    pub fn have_counted(&self) -> bool {
+        self.by_capture.values().any(|it| it.report.counted.is_some())
+    }
+
     pub fn have_all_spoken(&self, source: &Progress) -> bool {
         source
             .streams

@@ -15,6 +15,9 @@ use crate::time::timers::RIGHT_WITHIN;
 use crate::timers::{BEHIND_AFTER, PACKET_TIME_OFF_FROM, SHOWS_FOR, START_WITHIN};
 use crate::{Control, Leader};
 
+/// A tap that has been stopped for longer is not just being restarted.
+const RESTARTS_WITHIN: Time = 30 * SECOND;
+
 pub(super) fn find(
     status: &Status,
     control: &Control,
@@ -25,7 +28,7 @@ pub(super) fn find(
     let furthest = status.sources.iter().map(|source| source.promised_ns).max().unwrap_or(0);
     let held_back = leader.delay.present.saturating_sub(leader.sources.lag(now));
     let open = status.sources.iter().filter(|source| source.standing == Standing::Open).count();
-    for (&id, source) in control.map.sources.keys().zip(&status.sources) {
+    for ((&id, info), source) in control.map.sources.iter().zip(&status.sources) {
         // Where none has started, none is behind another.
         let is_unstarted = source.standing == Standing::Open
             && open > 1
@@ -42,6 +45,15 @@ pub(super) fn find(
                     && leader.sources.is_away(control, id, now));
         let absence = absence(source, is_away, status, furthest, held_back);
         let mut found = Vec::from_iter(absence.or(is_unstarted.then(unstarted)));
+        if info.live
+            && !info.abandoned
+            && source.standing == Standing::Ended
+            && furthest - source.promised_ns > RESTARTS_WITHIN
+        {
+            let what = "was stopped and has not come back, so its traffic goes unwatched: start its \
+                        ingest again, or `seine seal` it";
+            found.push((Kind::SourceLost, what.into()));
+        }
         if !is_away && !is_handed_over && !source.silent_streams.is_empty() {
             let what = "has an ingress that is silent, and saved alerts will wait for that one at its \
                         next gap or stop: bring it back, or `seine seal` the source with `--silent`";
