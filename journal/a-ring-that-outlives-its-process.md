@@ -1,3 +1,5 @@
+Its addresses, its dismissals and its sparing of the disk were replaced by [what lies with a ring](what-lies-with-a-ring.md).
+
 # A ring that outlives its process
 
 **The problem.** A killed ingress lost the chunk that it was filling, up to 0.32 s, and every frame until the next one captured (`taps/crash-without-*`). Those frames cannot be replaced.

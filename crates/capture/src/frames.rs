@@ -29,6 +29,15 @@ pub struct Part {
     pub joined_after: u32,
 }
 
+/// Where a ring stood when its process was killed.
+#[derive(Clone, Copy, Debug)]
+pub struct Adoption {
+    /// It has all frames after this stamp.
+    pub since: Time,
+    /// How far the clock has been put forward since it made that stamp.
+    pub clock_step: i64,
+}
+
 /// The frames of one tap, in the order of capture.
 pub trait Frames: Send {
     /// After an error, a file or pipe gives [`Next::End`].
@@ -77,18 +86,22 @@ pub trait Frames: Send {
         false
     }
 
-    /// If it goes on in the ring of a process that was killed, it has all frames after this stamp.
-    fn adopted_since(&self) -> Option<Time> {
+    /// `None` unless it goes on in the ring of a process that was killed.
+    fn adoption(&self) -> Option<Adoption> {
         None
     }
 
+    /// The other rings that this tap's ended processes have left. It begins to look for them at one
+    /// call, and gives `None` until it has finished. One that is dropped stays for the next process.
+    fn claim_leftovers(&mut self) -> Option<Vec<Box<dyn Frames>>> {
+        Some(Vec::new())
+    }
+
+    /// Says of such a ring that no process needs it any more.
+    fn dismiss(&mut self) {}
+
     /// Its first so many frames and drops are safe from a crash, so its ring need keep them no more.
     fn release(&mut self, _frames: u64, _drops: u64) {}
-
-    /// Whether all that it has given and not released would outlive a crash, with room for as much again.
-    fn holds_through_a_crash(&self) -> bool {
-        false
-    }
 
     /// `None` unless it is a live capture. It takes a few system calls.
     fn counters(&mut self) -> Option<Counters> {

@@ -17,7 +17,8 @@ pub use counters::Counters;
 pub use counts::{Counts, mostly_undecoded};
 pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{
-    Borrower, Frames, HANDOVER_DELAY, Next, Offered, Part, failed, lend, offer, offer_bursts,
+    Adoption, Borrower, Frames, HANDOVER_DELAY, Next, Offered, Part, failed, lend, offer,
+    offer_bursts,
 };
 pub use identity::{
     BurstDigests, Digests, LastSecond, Tail, fold_digest, frame_hash, hash_frames, micros,

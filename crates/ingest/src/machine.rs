@@ -1,11 +1,12 @@
 //! What a tap needs to know of its machine: which one and which boot this is, and how many threads it may use.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seine_intake::Threads;
 use seine_node::driver::{MOST_CLOCK_READS, random, uptime};
 use seine_node::thread_pool::ThreadPool;
-use seine_tap::Machine;
+use seine_tap::{Machine, MachineName};
 
 /// With more, the tap's own thread, which puts the frames in order, is the limit.
 const MOST_TAP_THREADS: usize = 16;
@@ -31,10 +32,21 @@ pub(super) fn machine() -> Machine {
     }
 }
 
-/// The same after a reboot. Copies of one image share its id, so the host's name counts too.
-pub(super) fn machine_id() -> u32 {
-    let read = |name| std::fs::read(name).unwrap_or_default();
-    crc32fast::hash(&["/etc/machine-id", "/proc/sys/kernel/hostname"].map(read).concat())
+/// Copies of one image share its id, so the host's name and the cards count too.
+pub(super) fn machine_name() -> MachineName {
+    const PERMANENT: &[u8] = b"0\n";
+
+    let read = |path: &Path| std::fs::read(path).unwrap_or_default();
+    let names = ["/etc/machine-id", "/proc/sys/kernel/hostname"].map(Path::new);
+    let links = std::fs::read_dir("/sys/class/net").into_iter().flatten().flatten();
+    let is_card = |link: &PathBuf| {
+        link.join("device").exists() && read(&link.join("addr_assign_type")) == PERMANENT
+    };
+    let cards = links.map(|link| link.path()).filter(is_card);
+    MachineName {
+        id: crc32fast::hash(&names.map(read).concat()),
+        cards: cards.map(|card| crc32fast::hash(&read(&card.join("address")))).collect(),
+    }
 }
 
 /// Threads cost a little more than one, so the taps of a process together get only about as many as there are cores.

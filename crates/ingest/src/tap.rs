@@ -15,7 +15,7 @@ use seine_tap::{TapIngress, TapOptions};
 
 use super::IngestOptions;
 use super::builds::{CapturingBuilds, check_fellows};
-use super::machine::{machine, machine_id, tap_threads};
+use super::machine::{machine, machine_name, tap_threads};
 use super::neighbours::neighbours;
 use super::pending::Pending;
 use super::post::Post;
@@ -45,6 +45,10 @@ type Opened = (Box<dyn SourceIngress>, Watch);
 
 fn advise(error: Error) -> Error {
     Error::Other(format!("{error}; give the spool another place with --spool-dir"))
+}
+
+fn advise_on_files(error: Error) -> Error {
+    if matches!(error, Error::File { .. } | Error::Folder { .. }) { advise(error) } else { error }
 }
 
 pub(super) fn spool_root(access: &Access, options: &IngestOptions) -> Result<PathBuf, Error> {
@@ -94,13 +98,13 @@ impl LiveTap {
             patient: self.options.wait,
             spool_size,
             machine: machine(),
-            machine_id: machine_id(),
+            machine_name: machine_name(),
             is_synchronised: Box::new(seine_interfaces::is_clock_synchronised),
             neighbours: neighbours(),
             threads: tap_threads(self.taps),
         };
         let open = || {
-            self.post.wait().map_err(advise).and(builds.wait()).map_err(|it| it.to_string())?;
+            self.post.wait().and(builds.wait()).map_err(|it| advise_on_files(it).to_string())?;
             let is_known = self.post.with(|post| post.has_captured()) == Some(true);
             Ok(((self.interface.open)(folder().path(), is_known)?, now()))
         };
@@ -116,7 +120,7 @@ impl LiveTap {
             (self.root.clone(), self.source().to_owned(), self.options.standby);
         Pending::start(move || {
             check_fellows(&root, &source)?;
-            CapturingBuilds::join(&root, &source, standby).map_err(advise)
+            CapturingBuilds::join(&root, &source, standby)
         })
     }
 }

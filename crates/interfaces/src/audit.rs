@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use super::netlink::Statistics;
 
 /// No frame takes this many looks to get from the interface's count to the capture's.
-const LOOKS_ON_THE_WAY: usize = 3;
+pub const LOOKS_ON_THE_WAY: usize = 3;
 /// A card's count may be this many looks old.
 const LOOKS_OF_A_LATE_COUNT: u32 = 25;
 /// No queue on that way holds frames at this many looks in a row, unless it also moves at each.
@@ -87,6 +87,12 @@ impl Audit {
         let lasting = excesses.into_iter().min().flatten().max(self.least_glanced());
         let lasting = lasting.unwrap_or(i64::MIN).max(self.allowed);
         lasting.abs_diff(std::mem::replace(&mut self.allowed, lasting))
+    }
+
+    /// Whether the last look has found an excess that the next ones may bear out.
+    pub fn is_in_doubt(&self) -> bool {
+        let last = self.looks[LOOKS_ON_THE_WAY - 1];
+        last.is_some_and(|(its, own)| excess(its.received, own.received[1]) > self.allowed)
     }
 
     /// Whether no frame can be on its way from one count to the other.

@@ -69,6 +69,11 @@ impl Card {
         self.counts_drops.contains(&true)
     }
 
+    /// Since the card was started, as of the last look.
+    pub fn drops(&self) -> u64 {
+        self.drops.unwrap_or(0)
+    }
+
     pub fn lag(&self) -> Time {
         if self.has_own_count() { 0 } else { self.driver.lag }
     }

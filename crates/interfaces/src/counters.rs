@@ -28,6 +28,15 @@ pub fn name(host: u64, words: impl Iterator<Item = impl Into<u64>>) -> u64 {
     words.fold(host, |mixed, word| (mixed.rotate_left(29) ^ word.into()).wrapping_mul(GOLDEN_RATIO))
 }
 
+/// Whether an interface's count is further behind a capture's `place` in it than frames on their way explain.
+/// Those that `tc mirred ingress` brings, for one, move no count.
+pub fn is_too_low(count: u64, place: i64, captured: u64) -> bool {
+    const ON_THEIR_WAY: u64 = 16;
+    const TOLERATED_ONE_IN: u64 = 8;
+
+    place.wrapping_sub(count as i64) > (ON_THEIR_WAY + captured / TOLERATED_ONE_IN) as i64
+}
+
 /// The bounds that one reading of the interface's count, between two of the socket's, puts on the
 /// offset between them. They are wrong if a frame was on its way from one to the other.
 pub type Sample = [i64; 2];

@@ -1,14 +1,14 @@
 //! Makes interfaces fit for capture, and follows them as they come and go.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::mem;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
 
 use seine_model::Time;
 
 use super::card::Card;
 use super::ethtool::Ethtool;
+use super::fallen::Fallen;
 use super::netlink::{Link, Netlink, Statistics};
 use super::socket::PacketSocket;
 use super::{Warn, counters, mirror};
@@ -20,12 +20,32 @@ const ANY: &str = "any";
 const LOOKS_FOR_A_SURVEY: usize = 4;
 /// It lists every interface, so with many it comes less often. Else many taps would cost their square.
 const SURVEYED_FOR_EACH_LOOK: usize = 8;
-/// These count all that their parts receive, also what they discard.
-const KINDS_THAT_COUNT_MORE: [&str; 2] = ["bond", "team"];
+/// Like cards, these count as received only what they pass on to a capture. Others count more: a bond all
+/// that its parts discard, and WireGuard or PPP its own messages.
+const KINDS_THAT_SHOW_ALL: [&str; 20] = [
+    "bridge",
+    "dummy",
+    "erspan",
+    "geneve",
+    "gre",
+    "gretap",
+    "ifb",
+    "ip6erspan",
+    "ip6gre",
+    "ip6gretap",
+    "ip6tnl",
+    "ipip",
+    "macvlan",
+    "macvtap",
+    "netkit",
+    "sit",
+    "tun",
+    "veth",
+    "vlan",
+    "vxlan",
+];
 /// A link that receives this many frames for each that it sends only listens.
 const LISTENS_FROM: u64 = 10;
-/// One that has been down for longer is taken to be gone.
-const MISSED_FOR: Duration = Duration::from_secs(600);
 
 /// Whether captures of these two interfaces would see some of the same frames.
 pub fn share_frames(one: &str, other: &str) -> bool {
@@ -43,6 +63,50 @@ pub enum Change {
     Back,
 }
 
+/// The kernel's counts of an interface's troubles, by which a later process finds those of its absence.
+#[derive(Clone, Copy, Default)]
+pub struct Wear {
+    /// The changes of its own carrier, and of those of all that its frames pass if those are several.
+    pub own_changes: u64,
+    pub all_changes: u64,
+    pub has_ever_fallen: bool,
+    pub card_drops: u64,
+}
+
+impl Wear {
+    /// That of the interface with this index, which is left as it is. It lacks the card's drops.
+    pub fn of(index: u32) -> Option<Self> {
+        let all = Netlink::open().and_then(|mut it| it.links()).ok()?;
+        let named = all.iter().find(|link| link.index == index);
+        Some(Self::count(named, &named.map_or(all.clone(), |link| passed_by(link, &all))))
+    }
+
+    fn count(named: Option<&Link>, passed: &[Link]) -> Self {
+        let several = passed.iter().filter(|_| passed.len() > 1);
+        Self {
+            own_changes: named.map_or(0, |link| link.carrier_changes.into()),
+            all_changes: several.map(|link| u64::from(link.carrier_changes)).sum(),
+            // A new link is first found to have none, and then gets it.
+            has_ever_fallen: passed.iter().any(|link| link.carrier_changes > 2),
+            card_drops: 0,
+        }
+    }
+}
+
+/// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.
+fn passed_by(named: &Link, all: &[Link]) -> Vec<Link> {
+    let (mut passed, mut next) = (vec![named.clone()], 0);
+    while let Some(upper) = passed.get(next).cloned() {
+        for lower in all.iter().filter(|lower| upper.stands_on(lower)) {
+            if passed.iter().all(|known| known.index != lower.index) {
+                passed.push(lower.clone());
+            }
+        }
+        next += 1;
+    }
+    passed
+}
+
 pub struct Device {
     pub name: String,
     warn: Warn,
@@ -56,17 +120,25 @@ pub struct Device {
     all: Vec<Link>,
     passed: Vec<Link>,
     cards: Vec<Card>,
-    /// Of several links, those that only listen and have lost their carrier, and when they did.
-    fallen: BTreeMap<u32, Instant>,
-    /// Since then.
+    fallen: Fallen,
+    /// Until it has been read, which only a capture of several links needs.
+    falls_file: Option<PathBuf>,
+    /// Since the last survey.
     looks: usize,
     has_flapped: bool,
+    has_lacked_a_link: bool,
     host: u64,
     series: u64,
 }
 
 impl Device {
-    pub fn find(name: &str, may_be_gone: bool, warn: Warn) -> Result<Self, Fault> {
+    /// A tap has a `folder`.
+    pub fn find(
+        name: &str,
+        may_be_gone: bool,
+        folder: Option<&Path>,
+        warn: Warn,
+    ) -> Result<Self, Fault> {
         let mut netlink = Netlink::open()?;
         let link = if name == ANY { None } else { netlink.link_named(name)? };
         if link.is_none() && name != ANY {
@@ -76,10 +148,12 @@ impl Device {
             ErrorKind::PermissionDenied => Fault::NotPermitted,
             _ => error.into(),
         })?;
+        let host = counters::host(&netlink.socket);
+        let file = folder.map(|it| it.join(format!("links-{:x}", counters::name(0, name.bytes()))));
         let (name, (links, all, passed, cards, looks, has_flapped, series)) =
             (name.into(), Default::default());
         let mut device = Self {
-            host: counters::host(&netlink.socket),
+            host,
             name,
             warn,
             netlink,
@@ -88,9 +162,11 @@ impl Device {
             all,
             passed,
             cards,
-            fallen: BTreeMap::new(),
+            fallen: Fallen::default(),
+            falls_file: file,
             looks,
             has_flapped,
+            has_lacked_a_link: false,
             series,
         };
         if let Some(link) = link {
@@ -148,9 +224,26 @@ impl Device {
         self.links.iter().any(Link::has_carrier)
     }
 
-    /// Such a link may have carried the answers to what the others carry.
-    pub fn lacks_a_link(&self) -> bool {
-        !self.fallen.is_empty()
+    /// Whether one of several links has been down since the last call. It may have carried the answers
+    /// to what the others carry.
+    pub fn take_lack(&mut self) -> bool {
+        mem::take(&mut self.has_lacked_a_link) || self.fallen.any()
+    }
+
+    /// Takes what happened before this process began.
+    pub fn note_trouble(&mut self, has_flapped: bool, has_lacked_a_link: bool) {
+        self.has_flapped |= has_flapped;
+        self.has_lacked_a_link |= has_lacked_a_link;
+    }
+
+    pub fn wear(&self) -> Wear {
+        let card_drops = self.cards.iter().map(Card::drops).sum();
+        Wear { card_drops, ..Wear::count(self.named(), &self.passed) }
+    }
+
+    /// Makes the next look take in all interfaces.
+    pub fn survey_soon(&mut self) {
+        self.looks = usize::MAX / 2;
     }
 
     /// Whether the carrier has been away since the last call.
@@ -179,8 +272,8 @@ impl Device {
     pub fn shows_all_it_counts(&self) -> bool {
         // Loopback has the flag for merging, and merges nothing.
         self.passed.iter().filter(|link| !link.is_loopback()).all(|link| {
-            !(link.kind.as_deref().is_some_and(|kind| KINDS_THAT_COUNT_MORE.contains(&kind))
-                || self.ethtool(link).is_merging())
+            link.kind.as_deref().is_none_or(|kind| KINDS_THAT_SHOW_ALL.contains(&kind))
+                && !self.ethtool(link).is_merging()
         })
     }
 
@@ -231,7 +324,8 @@ impl Device {
             }
             return self.adopt(link).map(|()| Change::Back);
         };
-        let Some(link) = self.netlink.link_at(before.index)?.filter(|_| !self.socket.is_orphan())
+        let Some(link) =
+            self.netlink.link_at(before.index)?.filter(|_| self.socket.interface().is_some())
         else {
             warn_of_loss(&self.name, self.warn);
             self.has_flapped = true;
@@ -262,7 +356,7 @@ impl Device {
         if !self.links.is_empty() {
             self.series = self.series_without(0);
         }
-        let passed = if self.name == ANY { self.all.clone() } else { self.passed_by_named() };
+        let passed = self.named().map_or(self.links.clone(), |link| passed_by(link, &self.all));
         let has = |links: &[Link], link: &Link| links.iter().any(|it| it.index == link.index);
         self.cards.retain(|card| has(&passed, &card.link));
         for link in passed.iter().filter(|link| !has(&self.passed, link) && !link.is_loopback()) {
@@ -284,39 +378,29 @@ impl Device {
 
     /// The host's own links fall with both directions, and so hide no answer.
     fn note_fallen(&mut self, before: &[Link]) {
-        let present = |index: u32| self.passed.iter().find(|link| link.index == index);
-        self.fallen.retain(|&index, since| {
-            since.elapsed() < MISSED_FOR && present(index).is_some_and(|link| !link.has_carrier())
-        });
+        if let Some(file) = self.falls_file.take_if(|_| self.passed.len() > 1) {
+            self.fallen = Fallen::noted_in(file, self.host);
+        }
         let listens = |Statistics { frames, received, .. }| {
             frames.wrapping_sub(received).saturating_mul(LISTENS_FROM) < received
         };
-        for old in before.iter().filter(|link| before.len() > 1 && link.has_carrier()) {
-            if let Some(link) = present(old.index)
-                && (!link.has_carrier() || link.carrier_changes != old.carrier_changes)
-                && self.netlink.statistics(link).is_ok_and(listens)
-            {
+        let mut links = Vec::new();
+        for link in self.passed.iter().filter(|_| self.passed.len() > 1) {
+            let has_changed =
+                |old: &Link| old.index == link.index && old.carrier_changes != link.carrier_changes;
+            let has_fallen = self.fallen.was_up(link.index)
+                && (!link.has_carrier() || before.iter().any(has_changed))
+                && self.netlink.statistics(link).is_ok_and(listens);
+            if has_fallen {
                 let name = &link.name;
                 (self.warn)(&format!(
                     "{name}: its link is down, so a missing answer is no evidence"
                 ));
-                self.fallen.insert(link.index, Instant::now());
             }
+            self.has_lacked_a_link |= has_fallen;
+            links.push((link.index, link.has_carrier(), has_fallen));
         }
-    }
-
-    /// Offloads and drops are the matter of the cards under a bond, a bridge or a VLAN.
-    fn passed_by_named(&self) -> Vec<Link> {
-        let (mut passed, mut next) = (self.links.clone(), 0);
-        while let Some(upper) = passed.get(next).cloned() {
-            for lower in self.all.iter().filter(|lower| upper.stands_on(lower)) {
-                if passed.iter().all(|known| known.index != lower.index) {
-                    passed.push(lower.clone());
-                }
-            }
-            next += 1;
-        }
-        passed
+        self.fallen.follow(links.into_iter());
     }
 
     fn ethtool<'a>(&'a self, link: &'a Link) -> Ethtool<'a> {

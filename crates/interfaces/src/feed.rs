@@ -4,6 +4,7 @@ use std::{io, slice};
 
 use seine_model::{Time, prefetch};
 
+use super::adoption::Held;
 use seine_capture::Frame;
 
 const PREFETCHED_LINES: usize = 2;
@@ -22,8 +23,17 @@ pub trait Inlet: Send {
     /// It must be called before 4 billion more frames have come.
     fn totals(&mut self) -> Totals;
 
-    /// Whether it would outlive this process.
-    fn is_held(&self) -> bool;
+    /// What earlier processes have dealt with, which the totals leave out.
+    fn skipped(&self) -> Totals {
+        Totals::default()
+    }
+
+    fn held(&self) -> Option<&Held> {
+        None
+    }
+
+    /// Gives its holder all that it has.
+    fn announce(&self) {}
 
     /// It is called at each look. Frames for other hosts that are unwanted need go no further.
     fn tend(&mut self, _are_frames_unwanted: bool) {}
@@ -53,9 +63,6 @@ pub trait Ring: Send {
     }
 
     fn release(&mut self, safe: Safe);
-
-    /// As [`seine_capture::Frames::holds_through_a_crash`], if its inlet is held.
-    fn holds_through_a_crash(&self) -> bool;
 
     fn bytes(&self) -> u64;
 

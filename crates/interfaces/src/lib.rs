@@ -10,16 +10,20 @@ mod card;
 mod counters;
 mod device;
 mod ethtool;
+mod fallen;
 mod feed;
 mod holder;
 mod hook;
+mod leftover;
 mod lull;
 mod memory;
 mod mirror;
 mod netlink;
+mod notes;
 mod overlap;
 mod reader;
 mod run;
+mod shared;
 mod socket;
 mod sys;
 mod time_service;
@@ -58,7 +62,7 @@ pub fn open_tap(
     custody: Option<Custody>,
     warn: Warn,
 ) -> Result<Box<dyn Frames>, ReadError> {
-    let device = Device::find(interface, may_be_gone, warn);
+    let device = Device::find(interface, may_be_gone, custody.as_ref().map(|it| &*it.folder), warn);
     let watcher = device.and_then(|device| Watcher::start(device, ring_bytes, custody, warn));
     Ok(Box::new(Reader::new(interface, watcher.map_err(|it| it.of(interface))?)))
 }

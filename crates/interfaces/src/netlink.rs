@@ -25,6 +25,9 @@ const FILTERS_PARENT: u32 = 0xffff_fff1;
 /// These give their other end where others give the interface that they stand on.
 const KINDS_IN_PAIRS: [&str; 2] = ["veth", "netkit"];
 
+/// These count as received what is sent through them, and a capture sees it once, as sent.
+const KINDS_THAT_ONLY_SEND: [&str; 3] = ["ifb", "nlmon", "vsockmon"];
+
 /// One interface.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Link {
@@ -82,10 +85,14 @@ pub struct Statistics {
 
 impl Statistics {
     /// From the start of `rtnl_link_stats64`.
-    fn of(counts: [u64; 16], is_loopback: bool) -> Self {
+    fn of(counts: [u64; 16], is_loopback: bool, kind: Option<&str>) -> Self {
         let [received, sent, _, _, _, _, dropped, .., overruns, _, _, fifo_errors, missed] = counts;
-        // Loopback counts each frame as both sent and received.
-        let sent = if is_loopback { 0 } else { sent };
+        let (received, sent) = match kind {
+            // It counts each frame as both sent and received.
+            _ if is_loopback => (received, 0),
+            Some(kind) if KINDS_THAT_ONLY_SEND.contains(&kind) => (0, received),
+            _ => (received, sent),
+        };
         // Drivers such as igb list one drop under several of these names.
         let card_drops = missed.max(fifo_errors).max(overruns);
         Self { frames: received.wrapping_add(sent), received, card_drops, dropped }
@@ -172,7 +179,7 @@ impl Netlink {
         let question = [0, link.index, 1 << (IFLA_STATS_LINK_64 - 1)].map(u32::to_ne_bytes);
         let parse = |body: &[u8]| {
             let counts = read(attribute(body.get(STATS_HEADER_BYTES..)?, IFLA_STATS_LINK_64)?, 0)?;
-            Some(Statistics::of(counts, link.is_loopback()))
+            Some(Statistics::of(counts, link.is_loopback(), link.kind.as_deref()))
         };
         let found = self.ask(RTM_GETSTATS, 0, question.as_flattened(), parse)?.pop();
         found.ok_or_else(|| io::Error::from_raw_os_error(libc::ENODEV))
@@ -271,6 +278,6 @@ fn take_body<'a, Header>(rest: &mut &'a [u8], len: usize) -> Option<&'a [u8]> {
 fn a_drop_that_a_driver_lists_twice_counts_once() {
     let [dropped, fifo_errors, missed] = [900, 7, 5];
     let counts = [10, 1, 0, 0, 0, 0, dropped, 0, 0, 0, 0, 0, 0, 0, fifo_errors, missed];
-    let found = Statistics::of(counts, false);
+    let found = Statistics::of(counts, false, None);
     assert_eq!((found.frames, found.card_drops, found.dropped), (11, 7, 900));
 }

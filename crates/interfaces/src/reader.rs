@@ -1,18 +1,21 @@
 //! Reads a capture's feeds one after another, as one stream in which each frame comes once.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant, UNIX_EPOCH};
-use std::{io, mem, thread};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, mem};
 
-use seine_model::{BURST, Time};
+use seine_model::BURST;
 
-use super::Counters;
 use super::feed::{Found, Ring, Safe};
 use super::lull::Lull;
+use super::notes::{clock_offset, is_step};
 use super::overlap::Overlap;
 use super::run::{Errand, Finder, Run};
-use super::watcher::{End, Watching};
-use seine_capture::{Borrower, Fault, Frames, Next, ReadError};
+use super::sys::wall_clock;
+use super::watcher::{End, LAPSE, Watching};
+use super::{Counters, leftover};
+use seine_capture::{Adoption, Borrower, Fault, Frames, Next, ReadError};
 
 /// The borrower starts loading the later ones.
 const PREFETCHED_FRAMES: usize = 16;
@@ -20,6 +23,8 @@ const PREFETCHED_FRAMES: usize = 16;
 const FOUND_AHEAD_FROM_FRAMES: usize = 8_192;
 /// A rest ends before frames at this speed would fill the ring.
 const FASTEST_BYTES_PER_NS: u64 = 4;
+/// After a lapse the watcher needs up to four looks, unless the kernel's locks hold it up.
+const CATCHES_UP_WITHIN: Duration = Duration::from_millis(500);
 
 pub struct Reader {
     name: String,
@@ -36,7 +41,12 @@ pub struct Reader {
     given: [u64; 2],
     /// The drops of the rings before this one.
     earlier_drops: u64,
-    released: u64,
+    /// The clock's offset as the ring's notes have it, and a new one with the frames given before it.
+    clock_offset: i64,
+    stepped: Option<(u64, i64)>,
+    /// The watcher's last look before the lapse that it has last waited out.
+    lapsed_at: Option<Instant>,
+    search: Option<JoinHandle<Vec<Box<dyn Frames>>>>,
     /// The next run and how its search ended, if it has been found already. Otherwise it is only room.
     ahead: (Run, Option<io::Result<()>>),
     finder: Option<Finder>,
@@ -54,6 +64,7 @@ impl Reader {
         let (rings, found, run, read, noted, earlier, has_said_idle) = Default::default();
         let (name, woke) = (name.into(), Instant::now());
         let (run_frames, ahead, finder) = (BURST, Default::default(), None);
+        let clock_offset = clock_offset() - watcher.books().adoption.map_or(0, |it| it.clock_step);
         Self {
             name,
             watcher,
@@ -64,7 +75,10 @@ impl Reader {
             run_frames,
             given: [0; 2],
             earlier_drops: 0,
-            released: 0,
+            clock_offset,
+            stepped: None,
+            lapsed_at: None,
+            search: None,
             ahead,
             finder,
             noted,
@@ -83,6 +97,28 @@ impl Reader {
         thread::sleep(rest.saturating_sub(self.woke.elapsed()));
         self.lull.note(rest, self.woke.elapsed());
         self.woke = Instant::now();
+    }
+
+    /// Frames that are read before the watcher has looked would go ahead of the news of a loss among them.
+    fn await_look(&mut self) {
+        let looked_at = self.watcher.books().looked_at;
+        if looked_at.is_some_and(|at| at.elapsed() >= LAPSE) && looked_at != self.lapsed_at {
+            let began = Instant::now();
+            let is_stale =
+                || self.watcher.books().looked_at.is_some_and(|at| at.elapsed() >= LAPSE);
+            while is_stale() && began.elapsed() < CATCHES_UP_WITHIN {
+                thread::sleep(Duration::from_millis(1));
+            }
+            self.lapsed_at = self.watcher.books().looked_at;
+        }
+    }
+
+    /// It must have caught up, so that all later frames are stamped by the present clock.
+    fn note_clock(&mut self) {
+        let offset = clock_offset();
+        if is_step(offset - mem::replace(&mut self.clock_offset, offset)) {
+            self.stepped = Some((self.given[1], offset));
+        }
     }
 
     /// The run stays empty only if no frame is at hand.
@@ -163,6 +199,7 @@ impl Frames for Reader {
     fn next(&mut self) -> Result<Next<'_>, ReadError> {
         if self.read == self.run.frames.len() {
             if self.has_said_idle {
+                self.note_clock();
                 self.rest();
             }
             self.next_run().map_err(|error| Fault::Io(error).of(&self.name))?;
@@ -209,13 +246,26 @@ impl Frames for Reader {
         self.run_frames = frames;
     }
 
-    fn adopted_since(&self) -> Option<Time> {
-        self.watcher.books().adopted_since
+    fn adoption(&self) -> Option<Adoption> {
+        self.watcher.books().adoption
+    }
+
+    fn claim_leftovers(&mut self) -> Option<Vec<Box<dyn Frames>>> {
+        let Some(holders) = self.watcher.holders.clone() else { return Some(Vec::new()) };
+        if self.search.is_none() {
+            let (books, warn) = (self.watcher.books(), self.watcher.warn);
+            let own = (books.interface, books.counters.port);
+            let search = move || leftover::claim(&holders, own, warn);
+            self.search = thread::Builder::new().name("holder".into()).spawn(search).ok();
+        }
+        Some(self.search.take_if(|it| it.is_finished())?.join().expect("a panic aborts"))
     }
 
     fn release(&mut self, frames: u64, drops: u64) {
-        self.released = frames;
         let mut books = self.watcher.books();
+        if let Some((_, offset)) = self.stepped.take_if(|(before, _)| frames > *before) {
+            books.held().inspect(|held| held.notes.set_clock_offset(offset));
+        }
         if let Some(ring) = self.rings.front_mut() {
             let its_own = drops.saturating_sub(self.earlier_drops + books.counters.kernel_drops);
             let drops = books.ends.front().map_or(its_own, |end| end.drops.min(its_own));
@@ -228,23 +278,14 @@ impl Frames for Reader {
         }
     }
 
-    fn holds_through_a_crash(&self) -> bool {
-        let books = self.watcher.books();
-        // A change of feeds can leave frames with no holder.
-        let is_steady = !books.is_replacing && books.ends.is_empty() && books.stopped.is_empty();
-        is_steady
-            && self.released >= self.given[0]
-            && self.rings.front().is_some_and(|it| it.holds_through_a_crash())
-            && books.is_held()
-    }
-
     fn counters(&mut self) -> Option<Counters> {
+        self.await_look();
         let mut books = self.watcher.books();
         let newest = books.new_rings.back().or(self.rings.back());
         let ring_percent = newest.map_or(0, |ring| ring.percent_full());
         let is_up = books.counters.is_up & !mem::take(&mut books.has_been_down);
         let kernel_drops = books.kernel_drops();
-        let read_at = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as u64);
+        let read_at = wall_clock();
         Some(Counters { kernel_drops, is_up, read_at, ring_percent, ..books.counters })
     }
 

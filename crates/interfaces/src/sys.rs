@@ -56,3 +56,8 @@ pub fn clock(which: libc::clockid_t) -> Time {
     unsafe { libc::syscall(libc::SYS_clock_gettime, which, &raw mut time) };
     time.tv_sec as Time * SECOND + time.tv_nsec as Time
 }
+
+/// The time of day, as the rest of this process reads it.
+pub fn wall_clock() -> Time {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_nanos() as Time)
+}

@@ -4,19 +4,17 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use seine_model::Time;
-
-use super::adoption::{Adopted, Keeping};
-use super::audit::{Audit, Shown};
+use super::adoption::{Adopted, Held, Keeping, adopt};
+use super::audit::{Audit, LOOKS_ON_THE_WAY, Shown};
 use super::device::{Change, Device};
 use super::feed::{Feed, Inlet, Ring, Totals};
-use super::holder::Custody;
+use super::holder::{Custody, Holders};
 use super::memory::{FIRST_RING_BYTES, RING_BYTES};
 use super::{Counters, HANDOVER_DELAY, Warn, counters, hook, socket};
-use seine_capture::Fault;
+use seine_capture::{Adoption, Fault};
 
 /// With a look's own wait for a [`PASSAGE`], it looks ten times a second.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(80);
@@ -24,6 +22,10 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(80);
 const PASSAGE: Duration = Duration::from_millis(20);
 /// A card counts a batch of frames this long after it has begun to pass them on.
 const BATCH: Duration = Duration::from_millis(1);
+/// After so long with no look, the process has been paused. A loss that is found sooner still falls within a try's wait.
+pub const LAPSE: Duration = Duration::from_millis(400);
+/// Fewer frames than these may only seem to have been hidden during a crash.
+const SURELY_HIDDEN: i64 = 16;
 /// The processors do not put frames into two feeds in quite the same order.
 const OVERLAP_MARGIN_FRAMES: u64 = 4_096;
 
@@ -40,7 +42,11 @@ pub struct Books {
     pub counters: Counters,
     pub has_been_down: bool,
     pub failure: Option<io::Error>,
-    pub adopted_since: Option<Time>,
+    /// When the last look began that has left nothing from before a lapse to be found.
+    pub looked_at: Option<Instant>,
+    /// The index of the interface, or 0.
+    pub interface: u32,
+    pub adoption: Option<Adoption>,
     /// Replaced ones, whose holders stay until their frames are spooled.
     pub stopped: Vec<Box<dyn Inlet>>,
     inlet: Option<Box<dyn Inlet>>,
@@ -80,8 +86,9 @@ impl Books {
         self.totals().drops + self.counters.kernel_drops
     }
 
-    pub fn is_held(&self) -> bool {
-        self.inlet.as_ref().is_some_and(|inlet| inlet.is_held())
+    /// That of the present inlet.
+    pub fn held(&self) -> Option<&Held> {
+        self.inlet.as_ref()?.held()
     }
 
     fn note_next_start(&mut self) {
@@ -91,7 +98,7 @@ impl Books {
     /// Returns the old inlet, unless that has to stay.
     fn replace(&mut self, feed: Option<Feed>) -> Option<Box<dyn Inlet>> {
         let (inlet, ring) = feed.map(|feed| (feed.inlet, feed.ring)).unzip();
-        let stays = inlet.is_some() && self.inlet.as_mut().is_some_and(|old| old.stop());
+        let stays = self.inlet.as_mut().is_some_and(|old| old.stop());
         let totals = self.own_totals();
         let mut old = mem::replace(&mut self.inlet, inlet);
         self.last_drops = None;
@@ -116,6 +123,12 @@ impl Books {
         self.replaced + self.own_totals().unwrap_or_default()
     }
 
+    /// How many frames it was shown before the present ring's very first, which may be an earlier process's.
+    fn before_ring(&self) -> i64 {
+        let skipped = self.inlet.as_ref().map_or(0, |inlet| inlet.skipped().frames);
+        self.replaced.frames.wrapping_sub(self.read.repeats + skipped) as i64
+    }
+
     fn shown(&mut self) -> Shown {
         let frames = self.totals().frames - self.read.repeats;
         Shown { frames, received: [self.read.received, frames.saturating_sub(self.read.sent)] }
@@ -133,6 +146,8 @@ fn lock(books: &Mutex<Books>) -> MutexGuard<'_, Books> {
 
 /// The capture ends when this is dropped.
 pub struct Watching {
+    pub holders: Option<Arc<Holders>>,
+    pub warn: Warn,
     books: Arc<Mutex<Books>>,
     thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
@@ -186,13 +201,19 @@ pub struct Watcher {
     books: Arc<Mutex<Books>>,
     warn: Warn,
     ring_bytes: u64,
-    custody: Option<Custody>,
+    holders: Option<Arc<Holders>>,
+    /// The last survey has found the feed with no holder.
+    lacked_a_holder: bool,
     /// That of the feed that runs, while the interface is there.
     plan: Option<Plan>,
     /// A larger feed that is being allocated.
     coming: Option<(Plan, JoinHandle<io::Result<Feed>>)>,
     audit: Audit,
     counters: Counters,
+    /// The interface's count leaves frames out, so it cannot tell what a gap has lost.
+    counts_too_few: bool,
+    /// At the last look, the interface had counted at most so many frames that this capture was not shown.
+    most_unshown: i64,
 }
 
 impl Watcher {
@@ -205,26 +226,54 @@ impl Watcher {
     ) -> Result<Watching, Fault> {
         let (books, plan, coming, audit, counters) = Default::default();
         let ring_bytes = ring_bytes.clamp(*RING_BYTES.start(), *RING_BYTES.end());
-        let mut watcher =
-            Self { device, books, warn, ring_bytes, custody, plan, coming, audit, counters };
+        let holders = custody.map(|custody| Arc::new(Holders::new(custody)));
+        let mut watcher = Self {
+            device,
+            books,
+            warn,
+            ring_bytes,
+            holders: holders.clone(),
+            lacked_a_holder: false,
+            counts_too_few: false,
+            most_unshown: 0,
+            plan,
+            coming,
+            audit,
+            counters,
+        };
         if !watcher.device.is_gone() {
-            watcher.begin().or_else(forgive_a_lost_link)?;
+            let adopted = holders.as_ref().and_then(|it| adopt(it, watcher.device.index(), warn));
+            watcher.begin(adopted).or_else(forgive_a_lost_link)?;
         }
         watcher.publish();
+        lock(&watcher.books).looked_at = Some(Instant::now());
         let (books, (stop, stopped)) = (watcher.books.clone(), channel());
         let watch = move || {
             // An interface that comes back has frames waiting.
             let pause = |it: &Self| if it.plan.is_some() { BETWEEN_LOOKS } else { HANDOVER_DELAY };
             while stopped.recv_timeout(pause(&watcher)) == Err(RecvTimeoutError::Timeout) {
-                if let Err(error) =
-                    watcher.look().map(|()| watcher.publish()).or_else(forgive_a_lost_link)
-                {
+                if let Err(error) = watcher.keep_up().or_else(forgive_a_lost_link) {
                     lock(&watcher.books).failure = Some(error);
                 }
             }
         };
         let thread = thread::Builder::new().name("interface".into()).spawn(watch)?;
-        Ok(Watching { books, thread: Some((stop, thread)) })
+        Ok(Watching { holders, warn, books, thread: Some((stop, thread)) })
+    }
+
+    /// The reader waits for this after a lapse, so that it can date what happened meanwhile.
+    fn keep_up(&mut self) -> io::Result<()> {
+        let began = Instant::now();
+        let has_lapsed = lock(&self.books).looked_at.is_some_and(|at| began - at >= LAPSE);
+        if has_lapsed {
+            self.device.survey_soon();
+        }
+        self.look()?;
+        self.publish();
+        if !(has_lapsed && self.plan.is_some() && self.audit.is_in_doubt()) {
+            lock(&self.books).looked_at = Some(began);
+        }
+        Ok(())
     }
 
     fn look(&mut self) -> io::Result<()> {
@@ -238,7 +287,7 @@ impl Watcher {
             }
             Change::Back => {
                 let (old, counted) = (self.counters, self.counted());
-                self.begin()?;
+                self.begin(None)?;
                 // One that was only in another namespace for a while has kept its counts.
                 let is_same = self.counters.series == old.series;
                 let start = if is_same { old.seen_before } else { -(counted as i64) };
@@ -250,11 +299,8 @@ impl Watcher {
             }
         }
         let Some(plan) = self.plan else { return Ok(()) };
-        // This capture has the frames of one that is killed beside it, whose ring would only grow stale.
-        if let Some(custody) = self.custody.as_ref().filter(|_| self.device.has_surveyed()) {
-            let orphans = custody.orphans(self.device.index());
-            let dismiss = move || orphans.for_each(|(holder, _)| holder.dismiss());
-            thread::Builder::new().name("holder".into()).spawn(dismiss)?;
+        if self.device.has_surveyed() {
+            self.renew_holder();
         }
         let hidden = self.reconcile()?;
         self.counters.card_drops += self.device.new_card_drops();
@@ -278,26 +324,62 @@ impl Watcher {
         self.grow()
     }
 
+    /// One that is killed a moment before this process must stay dead, so it takes two surveys.
+    fn renew_holder(&mut self) {
+        let lacks = lock(&self.books).held().is_some_and(|held| !held.has_a_holder());
+        if mem::replace(&mut self.lacked_a_holder, lacks)
+            && lacks
+            && let Some(Ok(holder)) = self.holders.as_deref().map(Holders::start)
+        {
+            let books = lock(&self.books);
+            if let Some(held) = books.held() {
+                held.entrust(holder);
+            }
+            books.inlet.iter().for_each(|inlet| inlet.announce());
+            self.lacked_a_holder = false;
+        }
+    }
+
     fn publish(&mut self) {
         let (is_up, has_been_down) = (self.device.is_up(), self.device.take_flap());
-        self.counters.partial_looks += u64::from(self.device.lacks_a_link());
+        let lacks_a_link = self.device.take_lack();
+        self.counters.partial_looks += u64::from(lacks_a_link);
         let (port, card_lag) = (self.device.port(), self.device.card_lag());
         let mut books = lock(&self.books);
         books.counters = Counters { is_up, port, card_lag, ..self.counters };
+        if self.counts_too_few {
+            let Counters { series, extends, .. } = &mut books.counters;
+            (*series, *extends) =
+                (counters::name(*series, [std::process::id()].into_iter()), [0; 8]);
+        }
         books.has_been_down |= has_been_down;
+        books.interface = self.device.index();
+        let before_ring = books.before_ring();
+        let seen_before =
+            self.counters.seen_before + before_ring + self.counters.kernel_drops as i64;
+        let look = Counters { seen_before, is_up: is_up && !has_been_down, ..books.counters };
+        if let Some(Held { notes, .. }) = books.held() {
+            notes.set_most_unshown(self.most_unshown + before_ring);
+            notes.note_look(&look, lacks_a_link, self.device.wear());
+        }
     }
 
     /// Starts to capture from an interface that is new to it.
-    fn begin(&mut self) -> io::Result<()> {
+    fn begin(&mut self, adopted: Option<Adopted>) -> io::Result<()> {
         let is_hooked = hook::is_permitted() && self.device.host_use()?.is_none();
         let plan = Plan { interface: self.device.index(), is_hooked, bytes: self.ring_bytes };
-        let keeping = self.keeping()?.filter(|_| self.counters.series == 0);
-        let outcome = match keeping.and_then(|it| it.adopt(plan.interface, self.warn)) {
-            Some(Adopted { feed, replaced, is_hooked, bytes, since }) => {
+        let single = adopted.as_ref().filter(|it| it.replaced.is_none());
+        let unshown = single.and_then(|it| it.notes.most_unshown(self.device.series()));
+        let outcome = match adopted {
+            Some(Adopted { feed, replaced, is_hooked, bytes, since, notes }) => {
                 lock(&self.books).replace(replaced);
                 self.replace_feed(Some(feed))?;
                 self.plan = Some(Plan { is_hooked, bytes, ..plan });
-                lock(&self.books).adopted_since = Some(since);
+                let meanwhile = notes.meanwhile(since, Some(self.device.wear()));
+                self.device.note_trouble(meanwhile.has_been_down, meanwhile.has_lacked_a_link);
+                self.counters.card_drops = meanwhile.card_drops;
+                lock(&self.books).adoption =
+                    Some(Adoption { since, clock_step: notes.clock_step() });
                 // To replace it now would leave its unread frames with no holder.
                 if bytes != plan.bytes {
                     let (name, size) = (&self.device.name, bytes >> 20);
@@ -314,12 +396,32 @@ impl Watcher {
             Err(_) if is_hooked => self.run(Plan { is_hooked: false, ..plan })?,
             outcome => outcome?,
         }
-        self.start_series()
+        self.start_series()?;
+        unshown.map_or(Ok(()), |unshown| self.count_hidden_meanwhile(unshown))
+    }
+
+    /// Takes what the ring's last process knew to be unshown. Frames that wait in a queue look the same for a moment.
+    fn count_hidden_meanwhile(&mut self, unshown: i64) -> io::Result<()> {
+        if self.device.is_counted_late() || !self.device.shows_all_it_counts() {
+            return Ok(());
+        }
+        let (before_ring, mut hidden) = (lock(&self.books).before_ring(), i64::MAX);
+        for _ in 0..LOOKS_ON_THE_WAY {
+            hidden = hidden.min(self.counters.seen_before.wrapping_add(before_ring) - unshown);
+            if hidden < SURELY_HIDDEN {
+                return Ok(());
+            }
+            thread::sleep(BETWEEN_LOOKS);
+            self.start_series()?;
+        }
+        self.counters.kernel_drops += hidden as u64;
+        self.counters.seen_before -= hidden;
+        Ok(())
     }
 
     fn keeping(&self) -> io::Result<Option<Keeping>> {
-        let keeping = |custody| Ok(Keeping { custody, socket: self.device.promiscuous_socket()? });
-        self.custody.clone().map(keeping).transpose()
+        let keeping = |holders| Ok(Keeping { holders, socket: self.device.promiscuous_socket()? });
+        self.holders.clone().map(keeping).transpose()
     }
 
     /// Starts a feed at once, and has a larger one follow it if need be.
@@ -386,6 +488,7 @@ impl Watcher {
             last = self.device.statistics()?;
             Ok([self.counted(), before].map(|own| last.frames.wrapping_sub(own) as i64))
         })?;
+        self.most_unshown = last.frames.wrapping_sub(shown.frames) as i64;
         let (series, extends, seen) = (self.device.series(), self.device.extends(), last.frames);
         self.counters = Counters { series, extends, seen_before, seen, ..self.counters };
         Ok(())
@@ -395,10 +498,14 @@ impl Watcher {
     fn reconcile(&mut self) -> io::Result<u64> {
         let before = lock(&self.books).shown();
         let counted = self.device.statistics()?;
+        self.most_unshown = counted.frames.wrapping_sub(before.frames) as i64;
         // A card may count frames that it holds back for its next interrupt.
         if !self.device.is_counted_late() {
             let after = lock(&self.books).shown();
             self.audit.glance(counted, [before, after]);
+            let own = before.frames + self.counters.kernel_drops;
+            let place = self.counters.seen_before.wrapping_add_unsigned(own);
+            self.counts_too_few = counters::is_too_low(counted.frames, place, before.frames);
         }
         // On a busy link, some frames are on their way to the capture at every moment.
         thread::sleep(PASSAGE);
@@ -429,10 +536,6 @@ fn what_a_full_ring_drops_while_the_next_one_runs_is_no_loss() {
         fn totals(&mut self) -> Totals {
             self.0 += 100;
             Totals { frames: 7 + self.0, drops: self.0 }
-        }
-
-        fn is_held(&self) -> bool {
-            false
         }
     }
     let mut books = Books { inlet: Some(Box::new(Full(0))), ..Books::default() };

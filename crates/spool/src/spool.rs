@@ -1,7 +1,7 @@
 //! The chunks that the journal has yet to settle: this process's, and those that dead ones left.
 //!
-//! A chunk is written so that it outlives this process, unless the journal takes it while a ring still does
-//! that. While the cluster keeps up, a file is gone again before the kernel has put it on the disk.
+//! A chunk is written at once, so that it outlives this process. While the cluster keeps up, a file is
+//! gone again before the kernel has put it on the disk.
 
 mod boots;
 mod folder;
@@ -24,6 +24,7 @@ use seine_model::Time;
 
 pub use self::boots::{BootNotes, Witness};
 use self::folder::Folder;
+pub use self::folder::MachineName;
 use self::reserve::Reserve;
 use self::scribe::Scribe;
 pub use self::size::SpoolSize;
@@ -162,7 +163,7 @@ impl Spool {
     pub fn open(
         mut disk: Box<dyn SpoolDisk>,
         keys: Keyring,
-        (own, machine_id): (CaptureId, u32),
+        (own, machine): (CaptureId, MachineName),
         size: SpoolSize,
     ) -> io::Result<(Self, Option<Map>)> {
         // A disk that fails or hangs takes the lock once it is back.
@@ -171,7 +172,7 @@ impl Spool {
         unless_faulty(disk.try_lock(&segment::lock_name(own)))?;
         let has_map = files.iter().any(|name| name == MAP_FILE);
         let mut spool = Self {
-            folder: Folder::open(&mut *disk, &keys, &files, own, machine_id),
+            folder: Folder::open(&mut *disk, &keys, &files, own, machine),
             disk,
             keys,
             own,
@@ -272,6 +273,11 @@ impl Spool {
         self.adopted.contains(&capture) && !self.copied.contains(&capture)
     }
 
+    /// How many ended captures it has taken over so far.
+    pub fn adoptions(&self) -> usize {
+        self.adopted.len()
+    }
+
     /// Whether it has ever tried that capture's lock.
     pub fn knows(&self, capture: CaptureId) -> bool {
         capture == self.own || self.adopted.contains(&capture) || self.siblings.contains(&capture)
@@ -352,6 +358,12 @@ impl Spool {
         self.add(self.own, chunk.outline, Place::Memory(chunk.into()));
         let room = self.size.bytes.saturating_sub(self.bytes).min(self.reserve_limit_bytes);
         self.reserve.shrink_to(&mut *self.disk, room);
+    }
+
+    /// Takes a chunk of a ring that an ended process has left. That ring keeps it, so it is not written.
+    pub fn push_salvaged(&mut self, chunk: Chunk) {
+        self.memory_bytes += chunk.bytes();
+        self.add(chunk.tap.mark.capture, chunk.outline, Place::Memory(chunk.into()));
     }
 
     fn add(&mut self, capture: CaptureId, outline: Outline, place: Place) {
@@ -451,8 +463,11 @@ impl Spool {
     /// The accepted frames that would outlive this process, and those that would not.
     pub fn frames_on_disk_and_in_memory(&self) -> [u64; 2] {
         let mut frames = [0; 2];
-        for entry in self.runs.iter().flat_map(|run| &run.entries) {
-            frames[usize::from(matches!(entry.place, Place::Memory(_)))] += entry.outline.accepted;
+        for Run { capture, entries } in &self.runs {
+            for Entry { place, outline, .. } in entries {
+                let is_exposed = *capture == self.own && matches!(place, Place::Memory(_));
+                frames[usize::from(is_exposed)] += outline.accepted;
+            }
         }
         frames
     }
@@ -532,11 +547,6 @@ impl Spool {
 
     pub fn first_unwritten(&self) -> Option<&Outline> {
         self.unwritten().last().map(|chunk| &chunk.outline)
-    }
-
-    /// Only a write shows whether the disk would take an outage's frames.
-    pub fn is_disk_in_doubt(&self, now: Duration) -> bool {
-        self.write_error.is_some() || self.probe_at.is_none_or(|at| now >= at)
     }
 
     /// Begins to write them, unless a write is under way.

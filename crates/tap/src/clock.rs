@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use seine_capture::{Frame, MAX_STEP_BACK};
+use seine_capture::{Frame, Frames, MAX_STEP_BACK};
 use seine_model::{SECOND, Time};
 
 use super::dating::{Calibration, JUMP, NEGLIGIBLE};
@@ -52,6 +52,7 @@ pub struct Machine {
     pub uptime_before: Duration,
 }
 
+#[derive(Clone)]
 pub(super) struct TapClock {
     /// The cluster's time less the uptime.
     offset: i64,
@@ -113,6 +114,12 @@ impl TapClock {
             wrong: None,
             creeps: false,
         }
+    }
+
+    /// The same for a ring whose first stamps may be from before a step of the wall clock.
+    pub fn for_ring(&self, ring: &dyn Frames) -> Self {
+        let step = ring.adoption().map_or(0, |adoption| adoption.clock_step);
+        Self { correction: step.saturating_sub(self.error()), guess: None, ..self.clone() }
     }
 
     pub fn is_calibrated(&self) -> bool {

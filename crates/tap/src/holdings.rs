@@ -24,11 +24,6 @@ pub(super) struct Holdings<'a> {
     pub known_rules: &'a BTreeMap<u32, Arc<RuleSet>>,
 }
 
-/// The entries of `known_rules` for one version.
-pub(super) fn by_each_name((number, rules): (u32, Arc<RuleSet>)) -> [(u32, Arc<RuleSet>); 2] {
-    [(number, rules.clone()), (digest(&rules), rules)]
-}
-
 fn needs(rules: &RuleSet) -> Option<Needs> {
     Program::shared(rules).ok().map(|program| program.needs().clone())
 }

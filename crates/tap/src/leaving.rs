@@ -197,6 +197,7 @@ impl TapIngress {
             self.stream.line().streams.open.iter().filter(|(_, it)| it.ends_at.is_none());
         let silent = self.silent_in_folder();
         self.spool.is_listed()
+            && !self.may_salvage()
             && running.all(|(&id, _)| {
                 self.end_of(id).is_none() && (self.spool.knows(id) || !silent.contains(&id))
             })
@@ -255,7 +256,8 @@ impl TapIngress {
     /// Leaves on the disk just what a later ingress must send.
     pub(super) fn finish(&mut self, now: Now) {
         let has_left = self.has_left();
-        if let Some(recorder) = self.recorder.take() {
+        self.dismiss_spent_rings(has_left);
+        if let Some(mut recorder) = self.recorder.take() {
             let chunks = recorder.finish(&self.clock, now.uptime);
             chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
         }

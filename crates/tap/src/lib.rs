@@ -21,6 +21,7 @@ mod clock;
 mod contact;
 mod cull;
 mod holdings;
+mod known_rules;
 mod leaving;
 mod losses;
 mod mirrors;
@@ -30,6 +31,7 @@ mod preview;
 mod recorder;
 mod recording;
 mod report;
+mod salvage;
 mod session;
 mod shipping;
 mod sightings;
@@ -60,6 +62,8 @@ use seine_spool::spool::{self, Spool};
 use seine_spool::{SpoolDisk, SpoolSize, chunk, dating};
 use {seine_actor as actor, seine_message as message};
 
+pub use seine_spool::spool::MachineName;
+
 pub use self::clock::Machine;
 use self::clock::TapClock;
 use self::contact::Contact;
@@ -69,6 +73,7 @@ pub use self::neighbours::Neighbours;
 use self::recorder::Recorder;
 use self::recording::Recording;
 pub use self::report::Shipment;
+use self::salvage::Salvage;
 use self::session::Sessions;
 use self::shipping::Shipping;
 use self::stream::OwnStream;
@@ -97,8 +102,7 @@ pub struct TapOptions {
     /// The size of its batches until it has heard the cluster's, if that is not the default.
     pub batch_bytes: Option<u64>,
     pub machine: Machine,
-    /// Tells this machine from any other that its spool folder is copied to.
-    pub machine_id: u32,
+    pub machine_name: MachineName,
     /// Whether the kernel calls the machine's clock synchronised.
     pub is_synchronised: Box<dyn Fn() -> bool + Send>,
     pub neighbours: Option<Neighbours>,
@@ -127,6 +131,7 @@ pub struct TapIngress {
     turns: Turns,
     mirrors: Mirrors,
     recording: Recording,
+    salvage: Salvage,
     shipping: Shipping,
     upkeep: Upkeep,
     departure: Departure,
@@ -144,7 +149,7 @@ impl TapIngress {
         open: impl FnOnce() -> Result<(Box<dyn Frames>, Now), String>,
     ) -> Result<Self, String> {
         let id = options.nonce;
-        let spool = Spool::open(disk, keys, (id, options.machine_id), options.spool_size);
+        let spool = Spool::open(disk, keys, (id, options.machine_name.clone()), options.spool_size);
         let (mut spool, saved) = spool.map_err(|error| format!("cannot use the spool: {error}"))?;
         let (frames, now) = open().inspect_err(|_| _ = spool.unlock_if_empty(id))?;
         let recording = Recording::new(now, saved.as_ref());
@@ -155,7 +160,8 @@ impl TapIngress {
         let mut guess = Map::guessed();
         let tuning = &mut guess.shape.tuning;
         tuning.batch_bytes = options.batch_bytes.unwrap_or(tuning.batch_bytes);
-        let (map, clock) = (saved.unwrap_or(guess), TapClock::new(now, options.machine));
+        let (map, clock) =
+            (saved.unwrap_or(guess), TapClock::new(now, options.machine).for_ring(&*frames));
         let threads = std::mem::take(&mut options.threads);
         let recorder = Recorder::new(id, frames, &map, &clock, now.uptime, threads);
         let recorder = recorder.map_err(|error| error.to_string())?;
@@ -183,6 +189,7 @@ impl TapIngress {
             turns: Turns::default(),
             mirrors: Mirrors::default(),
             recording,
+            salvage: Salvage::default(),
             shipping: Shipping::default(),
             upkeep: Upkeep::new(now),
             departure: Departure::default(),
@@ -207,6 +214,7 @@ impl TapIngress {
         self.tend_spool(now);
         if let Some(view) = self.control.view.clone() {
             self.tend_session(now, &view)?;
+            self.tend_salvage(now, &view.map)?;
             self.tend_stream(now, &view)?;
             self.compare_mirrors();
             self.tend_turn(now);

@@ -96,6 +96,15 @@ impl Losses {
         self.unseen.extend(span(Blindness::CardDrops, |it| it.card_drops, [card_from, time_now]));
     }
 
+    /// Those that begin before a chunk's end. A seam may leave that chunk out, so what lasts much
+    /// longer goes with the next too.
+    pub fn take_link_spots(&mut self, until: Time) -> Vec<BlindSpot> {
+        let begun = Vec::from_iter(self.link_spots.extract_if(.., |it| it.from_ns < until));
+        let lasting = begun.iter().filter(|it| it.until_ns > until + RETURN_SHOWS_IN);
+        self.link_spots.extend(lasting.map(|it| BlindSpot { from_ns: until, ..*it }));
+        begun
+    }
+
     pub fn link_up_since(&self) -> Time {
         if self.counters.is_up { self.down.map_or(0, |[_, until]| until) } else { Time::MAX }
     }

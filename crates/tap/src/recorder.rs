@@ -103,7 +103,7 @@ impl Recorder {
         now: Duration,
         threads: Threads,
     ) -> Result<Self, IngressError> {
-        let adopted_since = frames.adopted_since().map_or(Time::MAX, |stamp| clock.time_of(stamp));
+        let adopted_since = frames.adoption().map_or(Time::MAX, |it| clock.time_of(it.since));
         let since = clock.time_at(now).min(adopted_since);
         let builder = Builder {
             staffing: Staffing::new(threads),
@@ -131,7 +131,7 @@ impl Recorder {
         };
         let (early, has_read, is_idle, failure) = Default::default();
         let mut recorder = Self { frames, early, builder, has_read, is_idle, failure };
-        recorder.count(clock, since);
+        recorder.count(clock, clock.time_at(now));
         recorder.follow(map, None)?;
         Ok(recorder)
     }
@@ -202,9 +202,8 @@ impl Recorder {
         chunks
     }
 
-    /// Whether the ring keeps the chunks that are not yet written, and can go on doing so for a while.
-    pub fn holds_through_a_crash(&self) -> bool {
-        self.frames.holds_through_a_crash()
+    pub fn ring(&mut self) -> &mut dyn Frames {
+        &mut *self.frames
     }
 
     /// Lets the ring forget the chunks that it has given out, up to the first that a crash would lose.
@@ -347,7 +346,7 @@ impl Recorder {
     }
 
     /// Ends the capture, and gives its last chunks.
-    pub fn finish(mut self, clock: &TapClock, now: Duration) -> Vec<Chunk> {
+    pub fn finish(&mut self, clock: &TapClock, now: Duration) -> Vec<Chunk> {
         self.count(clock, clock.time_at(now));
         let builder = &mut self.builder;
         let until = builder.floor.max(builder.from) + 1;
@@ -482,7 +481,7 @@ impl Builder {
             batch.blind_spots.extend(spots.filter_map(|spot| spot.within(&(self.from..until))));
         }
         // One that is dated later goes with its own chunk, which another capture's may replace.
-        batch.blind_spots.extend(self.losses.link_spots.extract_if(.., |it| it.from_ns < until));
+        batch.blind_spots.extend(self.losses.take_link_spots(until));
         self.symmetry.add(&batch.slices, &slices, until);
         let outline = Outline {
             number,

@@ -8,11 +8,10 @@ use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
 
 use super::TapIngress;
-use super::holdings::by_each_name;
+use super::known_rules::KnownRules;
 use super::losses::SpooledLosses;
 use super::originals::Load;
 use crate::actor::Now;
-use crate::intake::LEAST_DIGEST;
 use crate::message::map::Map;
 use crate::message::tap::{OVERLAP, Unlisted};
 use crate::{IngressError, timing};
@@ -30,7 +29,7 @@ pub(super) struct Recording {
     /// Until then, frames wait in the ring for the cluster's settings. Then the recorder starts on
     /// those that the spool has saved, or on the defaults.
     read_from: Duration,
-    known_rules: BTreeMap<u32, Arc<RuleSet>>,
+    known_rules: KnownRules,
     /// The rules that chunks say they cover, and since when there have been newer ones.
     reported_rules: Option<(u32, Option<Time>)>,
     /// The version of the map that the recorder and the spool follow.
@@ -44,15 +43,14 @@ pub(super) struct Recording {
 
 impl Recording {
     pub fn new(now: Now, saved: Option<&Map>) -> Self {
-        let mut known_rules = BTreeMap::from(by_each_name((0, Arc::new(RuleSet::builtin()))));
-        known_rules.extend(saved.into_iter().flat_map(Map::all_rules).flat_map(by_each_name));
+        let known_rules = KnownRules::new(saved);
         let (reported_rules, followed, short_at, full_at, load, unlisted) = Default::default();
         let read_from = now.uptime + Duration::from_millis(timing::POLL);
         Self { read_from, known_rules, reported_rules, followed, short_at, full_at, load, unlisted }
     }
 
     pub fn known_rules(&self) -> &BTreeMap<u32, Arc<RuleSet>> {
-        &self.known_rules
+        self.known_rules.by_name()
     }
 
     pub fn short_at(&self) -> Option<Duration> {
@@ -74,9 +72,7 @@ impl TapIngress {
     pub(super) fn follow_map(&mut self, map: &Map, shift: Option<i64>) -> Result<(), IngressError> {
         shift.into_iter().for_each(|shift| self.recording.unlisted.shift(shift));
         let is_new = self.recording.followed.replace(map.version) != Some(map.version);
-        // The spool's settings may be from before a restore, with other rules under these numbers.
-        let is_unknown = |(number, rules)| self.recording.known_rules.get(&number) != Some(&rules);
-        let has_new_rules = is_new && map.all_rules().any(is_unknown);
+        let has_new_rules = is_new && self.recording.known_rules.lack_any_of(map);
         if let Some(recorder) = &mut self.recorder
             && (is_new || shift.is_some())
         {
@@ -86,7 +82,12 @@ impl TapIngress {
             recorder.follow(map, shift)?;
         }
         if has_new_rules || self.spool.last_release.is_some() {
-            self.recording.known_rules.extend(map.all_rules().flat_map(by_each_name));
+            let read = self.recorder.as_ref().map_or(Time::MAX, |recorder| recorder.passed());
+            self.recording.known_rules.follow(
+                map,
+                read,
+                self.stream.settled().saturating_sub(OVERLAP),
+            );
             self.spool.save_map(map);
         }
         Ok(())
@@ -96,7 +97,7 @@ impl TapIngress {
         let (in_touch, time_now) = (self.contact.is_in_touch(now), self.clock.time_at(now.uptime));
         let (appends, sheds) = (in_touch && self.is_appender(), self.appends_own_frames());
         let has_news = self.contact.has_news(now);
-        let had_other_rules = self.recording.known_rules.range(2..LEAST_DIGEST).next().is_some();
+        let had_other_rules = self.recording.known_rules.have_changed();
         // Wider rules start without its word only while another stream goes on, or by a restore.
         let may_miss_rules = !has_news
             && self.recording.short_at < self.contact.heard_at()
@@ -152,7 +153,7 @@ impl TapIngress {
         let has_ended = self.cut.is_some() || self.departure.ends_at().is_some_and(is_read);
         recorder.release(self.spool.first_unwritten().map(|chunk| chunk.number));
         let mut chunks = recorder.take_chunks(time_now);
-        if let Some(recorder) = self.recorder.take_if(|_| has_ended) {
+        if let Some(mut recorder) = self.recorder.take_if(|_| has_ended) {
             chunks.extend(recorder.finish(&self.clock, now.uptime));
             self.departure.note_end_of_capture();
         }

@@ -176,6 +176,9 @@ impl TapIngress {
     /// What the journal has yet to hear of a stream from this process.
     fn word_for(&self, id: CaptureId, stream: &Stream) -> Option<Word> {
         let is_adopted = self.spool.has_adopted(id);
+        if is_adopted && self.may_salvage() {
+            return None;
+        }
         if let Some(holds_until) = self.end_of(id)
             && stream.ends_at.is_none_or(|end| end > holds_until)
         {

@@ -14,8 +14,6 @@ use crate::message::tuning::ms;
 pub const LOOK_AGAIN_AFTER: Duration = ms(10);
 /// Between two looks at the spool's folder.
 pub const UPKEEP_EVERY: Duration = ms(250);
-/// A chunk that the ring keeps goes to the disk only if the journal has not taken it by then.
-pub const SPOOLED_AFTER: Duration = ms(100);
 /// Control is out of reach once it has not answered for this long.
 pub const UNHEARD_AFTER: Duration = ms(1_500);
 /// The same for a journal.

@@ -109,7 +109,7 @@ impl TapIngress {
         Stance {
             is_standby: self.options.standby,
             is_leaving: self.departure.is_meant() || self.departure.has_said_farewell(),
-            capturing_since: recorder.map(|recorder| recorder.since() + NEAR),
+            capturing_since: recorder.map(|_| self.started_at()),
             whole_since: (whole.filter(|since| *since < Time::MAX && !is_cut && !differs))
                 .map(|since| since.max(had_room)),
             attentive_since: recorder.filter(|_| !is_cut).map(|it| had_room.max(it.since() + NEAR)),
@@ -120,6 +120,11 @@ impl TapIngress {
             differs,
             glimpse: recorder.map(|it| it.trail().glimpse(it.losses())).unwrap_or_default(),
         }
+    }
+
+    /// An adopted ring has frames from before, which must not make it pass for the older of two.
+    fn started_at(&self) -> Time {
+        self.clock.time_at(self.started) + NEAR
     }
 
     /// The open streams that control hears, but for its own.
@@ -201,7 +206,7 @@ impl TapIngress {
     /// Whether that one was started to take this one's place.
     pub(super) fn is_replaced_by(&self, stream: &Stream, stance: &Stance) -> bool {
         let shares_folder = stream.seat.folder.is_some_and(|it| self.spool.folder.is_named(it));
-        let since = self.recorder.as_ref().map(|recorder| recorder.since() + NEAR);
+        let since = self.recorder.as_ref().map(|_| self.started_at());
         !(self.options.standby || stance.is_standby || stance.is_leaving)
             && (shares_folder || self.departure.expects_successor())
             && since.is_some()

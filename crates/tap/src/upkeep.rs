@@ -9,19 +9,17 @@ use crate::actor::Now;
 use crate::message::tap::OVERLAP;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
-use crate::timers::{SPOOLED_AFTER, UPKEEP_EVERY};
+use crate::timers::UPKEEP_EVERY;
 
 pub(super) struct Upkeep {
     adopt_at: Duration,
     /// When it next notes in the spool when this boot began.
     note_boot_at: Duration,
-    /// The oldest chunk that is only in memory, and since when that has been so.
-    unwritten: Option<(u64, Duration)>,
 }
 
 impl Upkeep {
     pub fn new(now: Now) -> Self {
-        Self { adopt_at: now.uptime + UPKEEP_EVERY, note_boot_at: now.uptime, unwritten: None }
+        Self { adopt_at: now.uptime + UPKEEP_EVERY, note_boot_at: now.uptime }
     }
 
     pub fn look_at_once(&mut self) {
@@ -51,8 +49,7 @@ impl TapIngress {
         }
         self.note_copies();
         if !self.spool.is_listed() {
-            self.stream.look_again();
-            self.writer.iter_mut().for_each(Writer::look_again);
+            self.look_again();
         }
         self.spool.list_next();
         // An earlier release's writer is listed only once a stream has joined, and names no folder.
@@ -74,24 +71,13 @@ impl TapIngress {
             mark.is_some_and(|mark| mark.capture == capture && chunk.number < mark.next_chunk)
                 || chunk.is_calibrated && chunk.until <= kept_from
         });
-        if !self.may_spare_the_disk(now) {
-            self.spool.start_write(now.uptime);
-        }
+        self.spool.start_write(now.uptime);
     }
 
-    /// Whether the journal is about to take the chunks that are only in memory, and a crash would not lose them.
-    fn may_spare_the_disk(&mut self, now: Now) -> bool {
-        let Some(oldest) = self.spool.first_unwritten() else { return false };
-        let waiting = self.upkeep.unwritten.filter(|(number, _)| *number == oldest.number);
-        let (_, since) =
-            *self.upkeep.unwritten.insert(waiting.unwrap_or((oldest.number, now.uptime)));
-        now.uptime - since < SPOOLED_AFTER
-            && self.writer.as_ref().is_some_and(|writer| writer.until() >= oldest.from)
-            && self.appends_own_frames()
-            && self.contact.has_news(now)
-            && !self.departure.is_meant()
-            && !self.spool.is_disk_in_doubt(now.uptime)
-            && self.recorder.as_ref().is_some_and(|it| it.holds_through_a_crash())
+    /// The spool has gained chunks of another capture.
+    pub(super) fn look_again(&mut self) {
+        self.stream.look_again();
+        self.writer.iter_mut().for_each(Writer::look_again);
     }
 
     fn tend_dates(&mut self, now: Now) {

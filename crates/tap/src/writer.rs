@@ -16,7 +16,9 @@ use crate::actor::Now;
 use crate::message::ledger::{Batch, FileMark, Ledger, RefusedRun};
 use crate::message::map::Session;
 use crate::message::streams::{Gap, Terms, Turn};
-use crate::message::tap::{Boot, CaptureId, FAR, LONGEST_STEP, NEAR, OVERLAP, TapBatch, TapMark};
+use crate::message::tap::{
+    Boot, CaptureId, FAR, LONGEST_ABSENCE, LONGEST_STEP, NEAR, OVERLAP, TapBatch, TapMark,
+};
 use crate::outgoing::Outgoing;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::Bug;
@@ -441,11 +443,22 @@ impl Writer {
         if !chunk.has_lost_frames() {
             chunk.tap.mark.recall(&self.mark);
         }
+        if chunk.tap.mark.link_down && self.may_have_answered(&chunk) {
+            chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
+        }
         // Its machine has slept, or the cluster has gone on by its clocks while no tap was heard.
         if Boot::step_from(chunk.tap.mark.boot, self.mark.boot) > LONGEST_STEP {
             chunk.batch.blind_spots.push(BlindSpot::of_all(self.promised..chunk.outline.until));
         }
         Ok(Some(chunk))
+    }
+
+    /// A capture that began on a dead link cannot tell that from a spare which was never plugged in.
+    fn may_have_answered(&self, chunk: &Chunk) -> bool {
+        let Ledger { progress, is_two_way, .. } = self.outgoing.ledger();
+        chunk.tap.is_one_way.is_none()
+            && !is_two_way
+            && progress.last.is_some_and(|last| chunk.outline.from < last + LONGEST_ABSENCE)
     }
 
     /// What the module's opening says of each chunk that is sent.

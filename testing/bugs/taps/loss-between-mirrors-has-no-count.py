@@ -30,7 +30,8 @@ def body():
     ingest("second", "east" if CONTROL or is_deleted else "east=copy")
     await_sources("east")
     if is_deleted:
-        return source("east")["missed"] != 30 and f"30 frames are in no count: {gaps(source('east'))}"
+        east = source("east")
+        return east["accepted"] + east["missed"] != 60 and f"30 frames are in no count: {gaps(east)}"
     _, _, count = finish(1)
     return count["east"]["uncounted"] and f"the counts do not add up: {count['east']}"
 

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use seine_capture::{Borrower, Counters, Frame, Frames, Next, ReadError, lend};
+use seine_capture::{Adoption, Borrower, Counters, Frame, Frames, Next, ReadError, lend};
 use seine_model::Time;
 
 use crate::traffic::Captured;
@@ -22,15 +22,23 @@ pub struct Surroundings {
     pub link_down: Range<Time>,
 }
 
-/// The place on the wire from which a ring that outlives its process has frames, once there is one.
-pub type Bookmark = Arc<Mutex<Option<usize>>>;
+/// The rings that outlive their processes on one machine.
+pub type Holders = Arc<Mutex<Vec<Ring>>>;
+
+pub struct Ring {
+    /// The place on the wire from which it has frames, and the clock's error as it stamped that one.
+    bookmark: Arc<Mutex<(usize, i64)>>,
+    owner: Weak<()>,
+}
 
 struct Held {
-    bookmark: Bookmark,
+    holders: Holders,
+    bookmark: Arc<Mutex<(usize, i64)>>,
+    _owner: Arc<()>,
     /// The place of each frame that is read and not released, and how many are released.
     read: VecDeque<usize>,
     released: u64,
-    adopted_since: Option<Time>,
+    adoption: Option<Adoption>,
 }
 
 pub struct Interface {
@@ -75,18 +83,34 @@ impl Interface {
         }
     }
 
-    /// Lets its ring outlive the process, and goes on in one that has. Its link must have stayed up.
-    pub fn hold(&mut self, bookmark: Bookmark) {
-        let (opened_at, adopted) = (self.passed, *bookmark.lock());
-        self.passed = *bookmark.lock().get_or_insert(opened_at);
-        self.counters.seen -= (opened_at - self.passed) as u64;
+    /// Lets its ring outlive the process, and goes on in the newest that has. Its link must have stayed up.
+    pub fn hold(&mut self, holders: Holders) {
+        let owner = Arc::new(());
+        let mut rings = holders.lock();
+        let orphans = rings.iter_mut().filter(|ring| ring.owner.strong_count() == 0);
+        let adopted = orphans.max_by_key(|ring| ring.bookmark.lock().0).map(|ring| {
+            ring.owner = Arc::downgrade(&owner);
+            ring.bookmark.clone()
+        });
+        let adoption = adopted.as_ref().map(|bookmark| self.go_back_to(*bookmark.lock()));
+        let bookmark = adopted.unwrap_or_else(|| {
+            let bookmark = Arc::new(Mutex::new((self.passed, self.wall_error_ns)));
+            rings.push(Ring { bookmark: bookmark.clone(), owner: Arc::downgrade(&owner) });
+            bookmark
+        });
+        drop(rings);
+        let read = VecDeque::new();
+        self.held = Some(Held { holders, bookmark, _owner: owner, read, released: 0, adoption });
+    }
+
+    /// The frames up to now are then stamped by the bookmark's clock.
+    fn go_back_to(&mut self, (place, error_ns): (usize, i64)) -> Adoption {
+        self.counters.seen -= (self.passed - place) as u64;
         self.counters.seen_before = self.counters.seen as i64;
-        let stamp_before = |place: usize| {
-            let due = self.wire[place.saturating_sub(1)].due() + self.delay;
-            due.saturating_add_signed(self.wall_error_ns)
-        };
-        let adopted_since = adopted.map(stamp_before);
-        self.held = Some(Held { bookmark, read: VecDeque::new(), released: 0, adopted_since });
+        self.passed = place;
+        let clock_step = std::mem::replace(&mut self.wall_error_ns, error_ns) - error_ns;
+        let due = self.wire[place.saturating_sub(1)].due() + self.delay;
+        Adoption { since: due.saturating_add_signed(error_ns), clock_step }
     }
 
     fn note_read(&mut self, frames: usize) {
@@ -141,20 +165,34 @@ impl Frames for Interface {
         read
     }
 
-    fn adopted_since(&self) -> Option<Time> {
-        self.held.as_ref()?.adopted_since
+    fn adoption(&self) -> Option<Adoption> {
+        self.held.as_ref()?.adoption
+    }
+
+    fn claim_leftovers(&mut self) -> Option<Vec<Box<dyn Frames>>> {
+        let Some(Held { holders, .. }) = &self.held else { return Some(Vec::new()) };
+        let orphans = holders.lock().iter().filter(|ring| ring.owner.strong_count() == 0).count();
+        let claim = |_| {
+            let device = (self.counters.series, self.ring_frames, self.delay);
+            let mut ring = Self::open(&self.wire, device, self.surroundings.clone());
+            ring.hold(holders.clone());
+            Box::new(ring) as _
+        };
+        Some((0..orphans).map(claim).collect())
+    }
+
+    fn dismiss(&mut self) {
+        if let Some(Held { holders, bookmark, .. }) = &self.held {
+            holders.lock().retain(|ring| !Arc::ptr_eq(&ring.bookmark, bookmark));
+        }
     }
 
     fn release(&mut self, frames: u64, _drops: u64) {
         let Some(held) = &mut self.held else { return };
         let more = frames - std::mem::replace(&mut held.released, frames);
         if let Some(last) = held.read.drain(..more as usize).next_back() {
-            *held.bookmark.lock() = Some(last + 1);
+            *held.bookmark.lock() = (last + 1, self.wall_error_ns);
         }
-    }
-
-    fn holds_through_a_crash(&self) -> bool {
-        self.held.is_some()
     }
 
     fn counters(&mut self) -> Option<Counters> {

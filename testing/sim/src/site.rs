@@ -191,7 +191,7 @@ impl Site {
         let delay = self.scenario.sources[source].mirror_delays[usize::from(is_second)];
         Some(TapMachine {
             wire: None,
-            bookmark: None,
+            holders: None,
             host: 0,
             series,
             delay,

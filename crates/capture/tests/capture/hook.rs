@@ -599,24 +599,21 @@ fn a_ring_that_is_full_for_one_core_is_full_for_all_until_it_is_read() {
 
 #[test]
 #[ignore = "needs root"]
-fn a_ring_holds_through_a_crash_only_while_its_holder_lives() {
+fn a_holder_that_ends_is_replaced() {
     for has_address in [false, true] {
         in_own_namespace(move || {
             add_veth();
             assert!(!has_address || ip("address add 192.0.2.1/32 dev tap"));
             let folder = tempfile::tempdir().unwrap();
-            let holds = r#"while test -d "$0"; do sleep 0.01; done"#;
+            let holds = r#"echo >> "$0/starts""#;
             let command = ["sh", "-c", holds].map(Into::into).into();
             let custody = Custody { command, folder: folder.path().into() };
-            let mut frames = open_tap("tap", false, 16 << 20, Some(custody), |_| {}).unwrap();
-            read(&mut *frames, |_| {});
-            assert!(frames.holds_through_a_crash());
-            drop(folder);
-            let notices = |_| {
+            let _frames = open_tap("tap", false, 16 << 20, Some(custody), |_| {}).unwrap();
+            let has_started_another = |_| {
                 thread::sleep(Duration::from_millis(10));
-                !frames.holds_through_a_crash()
+                std::fs::read(folder.path().join("starts")).is_ok_and(|lines| lines.len() > 1)
             };
-            assert!((0..6_000).any(notices));
+            assert!((0..6_000).any(has_started_another));
         });
     }
 }

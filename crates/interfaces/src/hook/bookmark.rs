@@ -71,10 +71,6 @@ impl Stops {
         Self { saved, ahead: VecDeque::new(), kept_blocks: 0, last_at: Instant::now() }
     }
 
-    pub fn kept_blocks(&self) -> usize {
-        self.kept_blocks
-    }
-
     pub fn is_due(&self, spent_blocks: usize, pool: &Pool) -> bool {
         self.last_at.elapsed() >= STOP_EVERY
             || spent_blocks * KEEPS_ONE_BLOCK_IN * 4 > pool.spare_blocks()

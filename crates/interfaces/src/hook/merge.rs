@@ -13,7 +13,6 @@ use seine_model::{SECOND, Time, prefetch};
 
 use super::bookmark::{Bookmark, Stops};
 use super::pool::{Pool, SENT, SHELF_BYTES, Slot};
-use crate::adoption::KEEPS_ONE_BLOCK_IN;
 use crate::feed::{Found, LINE_BYTES, Ring, Safe};
 use crate::memory::BLOCK_BYTES;
 use seine_capture::link;
@@ -299,14 +298,6 @@ impl Ring for Merge {
         if let Some(stops) = &mut self.stops {
             stops.release(self.skipped.frames + frames, self.skipped.drops + drops, &self.pool);
         }
-    }
-
-    fn holds_through_a_crash(&self) -> bool {
-        // Frames that are yet to be read will be kept too, and a full ring keeps none.
-        self.stops.as_ref().is_some_and(|stops| {
-            let used = stops.kept_blocks() + self.unread_blocks();
-            2 * used * KEEPS_ONE_BLOCK_IN < self.pool.spare_blocks()
-        })
     }
 
     fn bytes(&self) -> u64 {

@@ -26,7 +26,7 @@ use super::feed::{Feed, Inlet, Totals};
 use super::memory::{FIRST_RING_BYTES, RING_BYTES};
 use super::sys::clock;
 
-const DIRECTIONS: [Direction; 2] = [Direction::Received, Direction::Sent];
+pub const DIRECTIONS: [Direction; 2] = [Direction::Received, Direction::Sent];
 /// A process that is paused cannot notice that frames have become wanted, so its word runs out.
 const UNWANTED_FOR: Time = SECOND / 2;
 
@@ -39,18 +39,17 @@ pub fn feed(interface: u32, bytes: u64, keeping: Option<Keeping>, warn: Warn) ->
     let programs = DIRECTIONS.iter().map(|&direction| program::load(&pool, direction));
     let programs = programs.collect::<io::Result<_>>()?;
     (0..pool.segments_for(FIRST_RING_BYTES)).try_for_each(|segment| pool.grow(segment, || ()))?;
-    let held = keeping.and_then(|keeping| keeping.hold(interface, warn));
+    let held = keeping.and_then(|keeping| keeping.hold(warn));
     run(interface, programs, Attached { pool, bytes, links: Mutex::default(), held }, warn)
 }
 
 /// Takes the links and the pool, as [`Attached::announce`] gave them.
-pub fn reopen(mut links: Vec<OwnedFd>, bytes: u64, interface: u32, warn: Warn) -> Option<Left> {
-    let pool = links.split_off(links.len().min(DIRECTIONS.len()));
+pub fn reopen(links: Vec<OwnedFd>, pool: Vec<OwnedFd>, bytes: u64, warn: Warn) -> Option<Left> {
     let pool = Arc::new(Pool::adopt(bytes, Some(pool).filter(|it| it.len() > 2)?).ok()?);
     let since = Bookmark::load(&pool).time;
     let resume = Box::new(move |held| {
         let attached = Attached { pool, bytes, links: links.into(), held: Some(held) };
-        run(interface, Vec::new(), attached, warn)
+        run(0, Vec::new(), attached, warn)
     });
     Some(Left { since, is_whole: false, resume })
 }
@@ -65,7 +64,10 @@ fn run(interface: u32, programs: Vec<OwnedFd>, attached: Attached, warn: Warn) -
         Arc::downgrade(&hook.attached),
         pool.segment_count()..pool.segments_for(*RING_BYTES.end()),
     );
-    thread::Builder::new().name("ring".into()).spawn(move || grow(&growing, rest, warn))?;
+    // A process without the right can still read what another has left.
+    if is_permitted() {
+        thread::Builder::new().name("ring".into()).spawn(move || grow(&growing, rest, warn))?;
+    }
     hook.tend(false);
     Ok(Feed { ring: Box::new(Merge::new(pool, is_held)?), inlet: Box::new(hook) })
 }
@@ -112,8 +114,8 @@ impl Attached {
 }
 
 struct Hook {
+    /// One for each of [`DIRECTIONS`], and where they go, unless it is adopted.
     interface: u32,
-    /// One for each of [`DIRECTIONS`], unless it is adopted.
     programs: Vec<OwnedFd>,
     attached: Arc<Attached>,
     /// What an earlier process has dealt with.
@@ -137,6 +139,18 @@ impl Inlet for Hook {
         Ok(())
     }
 
+    fn stop(&mut self) -> bool {
+        let Attached { pool, bytes, links, held: Some(held) } = &*self.attached else {
+            return false;
+        };
+        let mut links = links.lock().unwrap_or_else(PoisonError::into_inner);
+        held.keep(Layout::StoppedHook, *bytes, pool.descriptors());
+        // Detaching waits for the kernel.
+        let links = std::mem::take(&mut *links);
+        let _ = thread::Builder::new().name("ring".into()).spawn(|| drop(links));
+        true
+    }
+
     fn totals(&mut self) -> Totals {
         let all = self.attached.pool.lanes().iter().fold(Totals::default(), |sum, lane| {
             let drops = lane.drops.load(Relaxed);
@@ -145,8 +159,16 @@ impl Inlet for Hook {
         all - self.skipped
     }
 
-    fn is_held(&self) -> bool {
-        self.attached.held.as_ref().is_some_and(Held::lives)
+    fn skipped(&self) -> Totals {
+        self.skipped
+    }
+
+    fn held(&self) -> Option<&Held> {
+        self.attached.held.as_ref()
+    }
+
+    fn announce(&self) {
+        self.attached.announce();
     }
 
     fn spare(&mut self) {

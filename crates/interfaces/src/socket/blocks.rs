@@ -138,10 +138,6 @@ impl Ring for Blocks {
         self.give_back_while(|it, end| end.frames <= it.skipped.frames + frames);
     }
 
-    fn holds_through_a_crash(&self) -> bool {
-        2 * self.kept.len() < self.most_kept && !self.is_nearly_full()
-    }
-
     fn bytes(&self) -> u64 {
         self.memory.len() as u64
     }

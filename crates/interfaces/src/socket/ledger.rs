@@ -1,16 +1,14 @@
 //! What a socket's next reader must know if this one is killed. The kernel keeps none of it.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use memmap2::{MmapOptions, MmapRaw};
-use rustix::fs::{MemfdFlags, memfd_create};
 use seine_model::Time;
 
 use crate::feed::Totals;
+use crate::shared::{Atomics, Shared};
 
 /// A place between two blocks.
 #[derive(Clone, Copy, Default)]
@@ -52,29 +50,26 @@ struct Words {
     frames_and_time: [[AtomicU64; 2]; 2],
 }
 
-pub struct Ledger {
-    file: File,
-    memory: MmapRaw,
-}
+// SAFETY: it is made of atomic integers.
+unsafe impl Atomics for Words {}
+
+pub struct Ledger(Shared<Words>);
 
 impl Ledger {
     pub fn new() -> io::Result<Self> {
-        Self::open(memfd_create("seine-ledger", MemfdFlags::CLOEXEC)?)
+        Shared::new("seine-ledger").map(Self)
     }
 
     pub fn open(descriptor: OwnedFd) -> io::Result<Self> {
-        let file = File::from(descriptor);
-        file.set_len(size_of::<Words>() as u64)?;
-        Ok(Self { memory: MmapOptions::new().map_raw(&file)?, file })
+        Shared::open(descriptor).map(Self)
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {
-        self.file.as_fd()
+        self.0.descriptor()
     }
 
     fn words(&self) -> &Words {
-        // SAFETY: the mapping is aligned and as long, and any bits are valid atomics.
-        unsafe { &*self.memory.as_ptr().cast() }
+        &self.0
     }
 
     /// Where the next reader begins.

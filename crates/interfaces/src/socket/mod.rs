@@ -30,7 +30,7 @@ pub fn feed(interface: u32, bytes: u64, keeping: Option<Keeping>, warn: Warn) ->
     }
     let (socket, ledger) = (with_ring(bytes)?, Ledger::new()?);
     socket.bind(interface)?;
-    run(socket, bytes, ledger, keeping.and_then(|it| it.hold(interface, warn)), false)
+    run(socket, bytes, ledger, keeping.and_then(|it| it.hold(warn)), false)
 }
 
 /// Takes the socket and the ledger, as [`Filler::keep_as`] gave them.
@@ -110,7 +110,7 @@ impl Inlet for Filler {
             let time = clock(libc::CLOCK_REALTIME);
             self.ledger.set_bookmark(Place { time, ..Place::default() });
         }
-        self.keep_as(Layout::Socket);
+        self.announce();
         Ok(())
     }
 
@@ -124,8 +124,16 @@ impl Inlet for Filler {
         self.ledger.count(|into| self.socket.take_counts(into)) - self.skipped
     }
 
-    fn is_held(&self) -> bool {
-        self.held.as_ref().is_some_and(Held::lives)
+    fn skipped(&self) -> Totals {
+        self.skipped
+    }
+
+    fn held(&self) -> Option<&Held> {
+        self.held.as_ref()
+    }
+
+    fn announce(&self) {
+        self.keep_as(Layout::Socket);
     }
 
     fn spare(&mut self) {

@@ -23,7 +23,7 @@ impl PacketSocket {
         Ok(socket)
     }
 
-    /// Makes it only learn when it [is an orphan](Self::is_orphan), at no cost to any frame.
+    /// Makes it only learn when its [interface](Self::interface) goes, at no cost to any frame.
     pub fn watch(&self, interface: u32) -> io::Result<()> {
         self.bind_protocol(interface, 0)
     }
@@ -63,14 +63,14 @@ impl PacketSocket {
         self.set(libc::PACKET_ADD_MEMBERSHIP, &promiscuous)
     }
 
-    /// Whether the interface that it was bound to has been deleted.
-    pub fn is_orphan(&self) -> bool {
+    /// The index that it is bound to. `None` once that interface has been deleted or has left the namespace.
+    pub fn interface(&self) -> Option<u32> {
         let mut len = size_of::<libc::sockaddr_ll>() as libc::socklen_t;
         // SAFETY: an address is plain data, and the pointer and length are those of `address`.
         unsafe {
             let mut address: libc::sockaddr_ll = mem::zeroed();
             libc::getsockname(self.socket.as_raw_fd(), (&raw mut address).cast(), &mut len);
-            address.sll_ifindex == -1
+            address.sll_ifindex.try_into().ok()
         }
     }
 

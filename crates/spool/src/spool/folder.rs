@@ -12,14 +12,26 @@ use crate::segment::{self, SpoolDisk};
 
 /// An empty file's name goes on with the folder's and its machine's, in hexadecimal. So it needs no key.
 const NAME_PREFIX: &str = "folder-";
+/// The same with the folder's name and its machine's cards.
+const CARDS_PREFIX: &str = "cards-";
+/// A file's name has room for so many.
+const MOST_CARDS: usize = 16;
 /// Set in the name of a folder that a release without streams has used.
 const INHERITED: u64 = 1;
 /// The captures that 0.5.0 let write from this folder.
 const WRITERS_FILE: &str = "writers";
 
+/// Tells a machine from any other that a spool folder is copied to. It is the same after a reboot.
+#[derive(Clone, Default)]
+pub struct MachineName {
+    pub id: u32,
+    /// Digests of its cards' own addresses. A clone has the same id, but none of these.
+    pub cards: Vec<u32>,
+}
+
 pub struct Folder {
     pub name: u64,
-    machine_id: u32,
+    machine: MachineName,
     /// Processes that start together in a new folder each give it one.
     names: BTreeSet<u64>,
     /// Those that it has had on other machines.
@@ -35,13 +47,19 @@ fn parse(file: &str) -> Option<(u64, Option<u32>)> {
     Some((name, parts.next().map(|it| u32::from_str_radix(it, 16)).transpose().ok()?))
 }
 
+fn parse_cards(file: &str) -> Option<(u64, Vec<u32>)> {
+    let mut parts = file.strip_prefix(CARDS_PREFIX)?.split('@');
+    let name = u64::from_str_radix(parts.next()?, 16).ok()?;
+    Some((name, parts.map(|it| u32::from_str_radix(it, 16).ok()).collect::<Option<_>>()?))
+}
+
 impl Folder {
     pub fn open(
         disk: &mut dyn SpoolDisk,
         keys: &Keyring,
         files: &[String],
         random: u64,
-        machine_id: u32,
+        machine: MachineName,
     ) -> Self {
         let has = |name: &str| files.iter().any(|file| file == name);
         let listed = segment::read_small(disk, keys, WRITERS_FILE);
@@ -49,7 +67,7 @@ impl Folder {
         let writers =
             listed.map(|it| it.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect());
         let (names, foreign_names) = Default::default();
-        let mut folder = Self { name: 0, machine_id, names, foreign_names, writers };
+        let mut folder = Self { name: 0, machine, names, foreign_names, writers };
         folder.note_names(files);
         let is_inherited = has(MAP_FILE) && folder.foreign_names.is_empty();
         let new_name = if is_inherited { random | INHERITED } else { random & !INHERITED };
@@ -59,21 +77,31 @@ impl Folder {
 
     fn note_names(&mut self, files: &[String]) {
         for (name, machine_id) in files.iter().filter_map(|file| parse(file)) {
-            match machine_id.is_some_and(|it| it != self.machine_id) {
+            match machine_id.is_some_and(|it| it != self.machine.id) {
                 true => self.foreign_names.insert(name),
                 false => self.names.insert(name),
             };
         }
+        let own = &self.machine.cards;
+        let is_a_clones =
+            |cards: &[u32]| !own.is_empty() && cards.iter().all(|card| !own.contains(card));
+        let listed = files.iter().filter_map(|file| parse_cards(file));
+        self.foreign_names.extend(listed.filter(|(_, cards)| is_a_clones(cards)).map(|it| it.0));
         self.names.retain(|name| !self.foreign_names.contains(name));
     }
 
     /// Takes each listing, since the folder may be emptied at any time.
     pub fn keep_name(&mut self, disk: &mut dyn SpoolDisk, files: &[String]) {
         self.note_names(files);
-        let file = format!("{NAME_PREFIX}{:016x}@{:08x}", self.name, self.machine_id);
+        let file = format!("{NAME_PREFIX}{:016x}@{:08x}", self.name, self.machine.id);
         if !files.contains(&file) {
             // The next listing tries again, and a dead process's lock is proof too.
             let _ = disk.replace(&file, &[]);
+        }
+        let start = format!("{CARDS_PREFIX}{:016x}", self.name);
+        if !self.machine.cards.is_empty() && !files.iter().any(|file| file.starts_with(&start)) {
+            let cards = self.machine.cards.iter().take(MOST_CARDS).map(|it| format!("@{it:08x}"));
+            let _ = disk.replace(&(start + &String::from_iter(cards)), &[]);
         }
     }
 
@@ -92,4 +120,23 @@ impl Folder {
         self.name & INHERITED != 0
             && (may_presume || self.writers.as_ref().is_none_or(|it| it.contains(&capture)))
     }
+}
+
+#[test]
+fn a_clone_with_the_same_id_does_not_pass_for_the_original() {
+    let root = tempfile::tempdir().unwrap();
+    let mut disk = crate::SpoolFolder::new(root.path(), "east");
+    disk.append("lock", b"").unwrap();
+    let keys = Keyring::from(seine_encryption::Key::derive(b"test", "ingress"));
+    let mut open = |random, cards: &[u32]| {
+        let (files, machine) = (disk.list().unwrap(), MachineName { id: 7, cards: cards.into() });
+        let mut folder = Folder::open(&mut disk, &keys, &files, random, machine);
+        folder.keep_name(&mut disk, &files);
+        folder
+    };
+    let name = open(2, &[10, 11]).name;
+    assert!(open(4, &[11, 12]).is_named(name), "one card was replaced");
+    assert!(open(6, &[]).is_named(name), "it has no way to tell");
+    let clone = open(8, &[20]);
+    assert!(clone.is_foreign(name) && open(10, &[20]).name == clone.name);
 }

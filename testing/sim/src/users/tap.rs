@@ -11,11 +11,11 @@ use seine_detect::SourceReceipt;
 use seine_encryption::{Key, Keyring};
 use seine_intake::{IngressError, Phase, SourceIngress, Threads};
 use seine_model::{SECOND, Time};
-use seine_tap::{Machine, Neighbours, Shipment, TapIngress, TapOptions};
+use seine_tap::{Machine, MachineName, Neighbours, Shipment, TapIngress, TapOptions};
 
 use super::ClientEnv;
 use crate::check::Promise;
-use crate::interface::{Bookmark, Interface, Surroundings};
+use crate::interface::{Holders, Interface, Surroundings};
 use crate::traffic::Captured;
 use crate::world::{Program, SpoolFolder, SpoolState};
 
@@ -104,8 +104,8 @@ pub struct TapMachine {
     /// That copy, if it has other frames than the source's wire, or has them in another order.
     pub wire: Option<Arc<[Captured]>>,
     pub spool: Arc<Mutex<SpoolState>>,
-    /// With one, its ring outlives its ingresses, as a mirror port's does.
-    pub bookmark: Option<Bookmark>,
+    /// With these, its rings outlive their ingresses, as a mirror port's does.
+    pub holders: Option<Holders>,
 }
 
 pub struct TapFeeder {
@@ -163,7 +163,7 @@ impl TapFeeder {
             },
             threads: Threads { least_doublings: (env.nonce / 4 % 3) as u32, ..Threads::default() },
             neighbours: source.are_neighbours.then(|| self.neighbours()),
-            machine_id: machine.host as u32,
+            machine_name: MachineName { id: machine.host as u32, cards: Vec::new() },
             machine: Machine {
                 boot_id: machine.series,
                 uptime_before: env.started - machine.booted_at,
@@ -172,7 +172,7 @@ impl TapFeeder {
         let device = (machine.series, source.ring_frames, machine.delay);
         let wire = machine.wire.as_ref().unwrap_or(&source.files[0]);
         let mut interface = Interface::open(wire, device, self.surroundings.clone());
-        machine.bookmark.clone().into_iter().for_each(|bookmark| interface.hold(bookmark));
+        machine.holders.clone().into_iter().for_each(|holders| interface.hold(holders));
         env.record.lock().sources[number].tap.starts.push(env.true_wall(now));
         env.record.lock().sources[number].tap.captured_series.insert(machine.series);
         let (seen_before, record) = (interface.passed(), env.record.clone());

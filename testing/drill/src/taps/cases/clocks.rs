@@ -8,7 +8,7 @@ use super::{Case, Outcome, light, rounds, usual};
 use crate::taps::judge::Expected;
 use crate::taps::rig::{EAST, Rig, TAPS, WEST};
 use crate::taps::traffic::Load;
-use crate::{Error, Process, unix_now};
+use crate::{Error, Process, Signal, unix_now};
 
 const HOUR_S: i64 = 3_600;
 /// How far a measured offset may be from the truth.
@@ -49,6 +49,13 @@ pub const CASES: &[Case] = &[
         full: usual(2),
         short: short(2),
         play: jump_back,
+    },
+    Case {
+        name: "crash-amid-a-step",
+        about: "One tap's clock is 5 s ahead, and is put right between a crash and the restart",
+        full: usual(1),
+        short: short(1),
+        play: crash_amid_a_step,
     },
     Case {
         name: "standby-clock-ahead",
@@ -116,6 +123,18 @@ fn jump_back(rig: &mut Rig) -> Outcome {
     let back_s = clock_gettime(ClockId::Monotonic).tv_sec.min(HOUR_S);
     rig.note("steps", format!("the clock jumps {back_s} s back"), None);
     jump(rig, -back_s)
+}
+
+fn crash_amid_a_step(rig: &mut Rig) -> Outcome {
+    rig.cables[WEST].set_clock(5)?;
+    let [_, west] = rig.begin()?;
+    rig.fault("crash", |rig| {
+        rig.signal(west, Signal::KILL)?;
+        rig.hold()?;
+        rig.cables[WEST].set_clock(0)?;
+        rig.ingest(WEST, &[])
+    })?;
+    rig.sleep(4.0).map(|()| Expected::SameSubjects)
 }
 
 fn crash_with_skewed_standby(rig: &mut Rig, ahead_s: i64) -> Outcome {

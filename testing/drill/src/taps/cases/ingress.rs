@@ -3,6 +3,7 @@
 use super::outages::cut_off;
 use super::{Case, GIGABIT, Outcome, light, rounds, usual, whole};
 use crate::taps::judge::Expected;
+use crate::taps::network;
 use crate::taps::rig::{EAST, Ingress, Rig, WEST};
 use crate::{Error, Signal, unix_now};
 
@@ -106,6 +107,20 @@ pub const CASES: &[Case] = &[
         full: rounds(10_000, 0),
         short: Some(rounds(2_000, 0)),
         play: crash_alone,
+    },
+    Case {
+        name: "rough-restarts",
+        about: "An ingress with no standby is killed or hangs, and the next starts without waiting for its end",
+        full: usual(3),
+        short: light(2),
+        play: rough_restarts,
+    },
+    Case {
+        name: "crash-amid-a-flap",
+        about: "A tap's link is down for a while between a crash and the restart",
+        full: usual(1),
+        short: light(1),
+        play: crash_amid_a_flap,
     },
     Case {
         name: "starved",
@@ -217,6 +232,39 @@ fn crash_alone(rig: &mut Rig) -> Outcome {
     })?;
     let span = from..unix_now() + START_S;
     rig.sleep(2.0).map(|()| Expected::Lost { tap: EAST, span })
+}
+
+fn rough_restarts(rig: &mut Rig) -> Outcome {
+    let [mut east, _] = rig.begin()?;
+    rig.fault("restarts", |rig| {
+        [Signal::KILL, Signal::STOP, Signal::KILL, Signal::STOP].into_iter().try_for_each(
+            |signal| {
+                rig.signal(east, signal)?;
+                if signal == Signal::STOP {
+                    rig.hold()?;
+                }
+                let old = std::mem::replace(&mut east, rig.ingest(EAST, &[])?);
+                rig.sleep(START_S)?;
+                rig.process(old).signal(Signal::KILL)?;
+                rig.hold()
+            },
+        )
+    })?;
+    Ok(Expected::Whole)
+}
+
+fn crash_amid_a_flap(rig: &mut Rig) -> Outcome {
+    let [_, west] = rig.begin()?;
+    let from = unix_now() - START_S;
+    rig.fault("crash", |rig| {
+        rig.signal(west, Signal::KILL)?;
+        network::run(&format!("ip link set dev {} down", rig.cables[WEST].far_end))?;
+        rig.hold()?;
+        network::run(&format!("ip link set dev {} up", rig.cables[WEST].far_end))?;
+        rig.ingest(WEST, &[])
+    })?;
+    let link_down = Some(from..unix_now() + START_S);
+    rig.sleep(4.0).map(|()| Expected::Interrupted { link_down })
 }
 
 fn starved(rig: &mut Rig) -> Outcome {
