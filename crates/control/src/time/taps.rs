@@ -197,11 +197,15 @@ impl Ingresses {
     ) -> bool {
         let (heard, silent): (Vec<_>, Vec<_>) =
             source.streams.open.iter().partition(|(id, _)| self.hears(**id, now).is_some());
+        // One that waits to be told the time has yet to say where it runs.
+        let is_coming =
+            self.present(now).any(|it| !source.streams.open.contains_key(&it.report.capture));
         let is_replaced = |(id, Stream { seat, .. }): &(&CaptureId, &Stream)| {
             !self.by_capture.contains_key(id)
-                && heard
-                    .iter()
-                    .any(|(_, it)| seat.folder.is_none() || seat.folder == it.seat.folder)
+                && (is_coming
+                    || heard
+                        .iter()
+                        .any(|(_, it)| seat.folder.is_none() || seat.folder == it.seat.folder))
         };
         now - led_since < LONGEST_STALL && !silent.is_empty() && silent.iter().all(is_replaced)
     }
