@@ -9,6 +9,7 @@ mod recording;
 mod reference;
 mod shard;
 mod slices;
+mod spared;
 mod tournament;
 
 pub use blindness::{
@@ -26,6 +27,7 @@ pub use seine_flow::Handshakes;
 pub use seine_history::{community_id, eve_timestamp};
 pub use shard::{Layered, Shard, ShardError, Tally};
 pub use slices::Slices;
+pub use spared::Spared;
 pub use tournament::Tournament;
 
 /// This machine's clock, on the scale of packet time.

@@ -6,7 +6,7 @@ use seine_model::{Packet, Time};
 use seine_rules::RuleSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlindSpot, Flood, Floods, Group, Grouper, Groups, Reach, Traits};
+use crate::{BlindSpot, Flood, Floods, Group, Grouper, Groups, Reach, Spared, Traits};
 
 /// What ingress did with each frame. With it, the reference gives the cluster's alerts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -303,9 +303,9 @@ pub struct Share {
     /// As [`Floods::first_groups`].
     #[serde(default)]
     pub first_groups: Arc<[Group]>,
-    /// The frames that match a flood and were accepted, ascending. The range's first frame is 0.
+    /// The frames that match a flood and were accepted. The range's first frame is 0.
     #[serde(default)]
-    pub spared: Vec<u64>,
+    pub spared: Spared,
     #[serde(default)]
     pub reassembly: Reassembly,
 }
@@ -344,7 +344,7 @@ impl RefusedRange {
         let floods = share.floods();
         let is_flood = |packet: Option<&Packet>| {
             packet.is_some_and(|it| floods.have(&Traits::of(it), group(packet)))
-                && share.spared.binary_search(&(number - self.first)).is_err()
+                && !share.spared.has(number - self.first)
         };
         let is_shed = |packet: Option<&Packet>| share.groups.has(group(packet));
         let shown = Source::peek(frame, source.zones());
@@ -378,8 +378,8 @@ enum ListedRange {
         floods: Arc<[Flood]>,
         #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
         first_groups: Arc<[Group]>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        spared: Vec<u64>,
+        #[serde(default, skip_serializing_if = "Spared::is_empty")]
+        spared: Spared,
         #[serde(default)]
         reassembly: Reassembly,
         count: u64,
@@ -396,19 +396,16 @@ impl From<ListedRange> for RefusedRange {
                 groups,
                 floods,
                 first_groups,
-                mut spared,
+                spared,
                 reassembly,
                 count,
                 reason,
-            } => {
-                spared.sort_unstable();
-                Self {
-                    first,
-                    last,
-                    reason,
-                    share: Some(Share { groups, count, floods, first_groups, spared, reassembly }),
-                }
-            }
+            } => Self {
+                first,
+                last,
+                reason,
+                share: Some(Share { groups, count, floods, first_groups, spared, reassembly }),
+            },
         }
     }
 }

@@ -97,10 +97,9 @@ impl Refusals {
             self.begin_run(number + from as u64, terms);
         }
         if let Some(RefusedRun { frames, share: Some(share), .. }) = self.runs.back_mut() {
-            let (own, before) = (&verdicts[from..], share.spared.len());
+            let own = &verdicts[from..];
             let spared = (*frames..).zip(own).filter(|(_, it)| **it == Verdict::Spared);
-            share.spared.extend(spared.map(|(place, _)| place));
-            self.spared += share.spared.len() - before;
+            share.spared.extend(spared.map(|(place, _)| place).inspect(|_| self.spared += 1));
             share.count += own.iter().filter(|it| it.is_refusal()).count() as u64;
             *frames += own.len() as u64;
         }
@@ -118,8 +117,7 @@ impl Refusals {
     fn begin_run(&mut self, number: u64, terms: &Terms) {
         let Floods { sets: floods, first_groups } = terms.floods.clone();
         let Terms { reason, groups: &groups, reassembly, .. } = *terms;
-        let share =
-            Share { groups, count: 0, floods, first_groups, spared: Vec::new(), reassembly };
+        let share = Share { groups, floods, first_groups, reassembly, ..Share::default() };
         let share = Some(Box::new(share));
         self.runs.push_back(RefusedRun { share, ..RefusedRun::whole(number, 0, reason) });
     }

@@ -39,6 +39,8 @@ use crate::message::wire::{WireError, pack, pack_large};
 
 /// Callers that may wait for a session at once. One that control never granted would wait for ever.
 const MAX_OPENING: usize = 8_192;
+/// What all sources' lists of refusals may take. Each ingress keeps a longer list of its own for its receipt.
+const REFUSALS_BYTES: usize = 8 << 20;
 
 pub struct Journal {
     number: u16,
@@ -119,12 +121,27 @@ impl Journal {
         let batch_index = self.batch_indexes.entry(batch.source).or_default();
         let (stored, slices) = (ledger.progress.stored, batch.slices.as_slice().into());
         let (key, times) = (batch.envelope.map(|envelope| envelope.key), ledger.times_of(&batch));
+        let has_refusals = !batch.refusals.is_empty();
         let blind_spots = ledger.record(batch, bulk.len());
         if ledger.progress.stored > stored {
             batch_index.add(index, ledger, (key, slices), times, blind_spots);
         }
         terms.into_iter().for_each(|terms| ledger.note_turn(terms));
+        if has_refusals {
+            self.trim_refusals();
+        }
         Ok(Verdict::Accepted)
+    }
+
+    /// The longest lists lose their oldest runs.
+    fn trim_refusals(&mut self) {
+        let mut lists = Vec::from_iter(self.ledgers.values_mut().map(|it| &mut it.file.refusals));
+        lists.sort_by_key(|list| list.bytes());
+        let mut room = REFUSALS_BYTES;
+        for (sharers, list) in (1..=lists.len()).rev().zip(lists) {
+            list.trim_to(room / sharers);
+            room = room.saturating_sub(list.bytes());
+        }
     }
 
     fn line(&self, source: SourceId) -> Line {
@@ -210,6 +227,7 @@ impl StateMachine for Journal {
                         ledger
                     });
                 }
+                self.trim_refusals();
             }
             Command::Open { source, session, start, first_session } => {
                 self.ledgers.entry(source).or_default().open(session, start, first_session);
@@ -372,4 +390,25 @@ fn an_ended_sources_last_second_is_freed_once_time_has_passed_it() {
             .unwrap();
         assert_eq!([0, 1].map(|it| journal.ledgers[&it].last_second().has(frame)), are_kept);
     }
+}
+
+#[test]
+fn all_sources_refusals_share_one_bound_and_stay_counted() {
+    use seine_capture::Refusal;
+
+    use crate::message::ledger::RefusedRun;
+
+    let mut journal = Journal::new(0);
+    for (source, runs) in [(0, 10), (1, 400_000), (2, 400_000)] {
+        journal.ledgers.entry(source).or_default();
+        let refusals = (0..runs).map(|nth| RefusedRun::whole(2 * nth + 1, 1, Refusal::Overload));
+        let batch = Batch { source, refusals: refusals.collect(), ..Batch::default() };
+        assert_eq!(journal.append(1, None, batch, &Bytes::new()).unwrap(), Verdict::Accepted);
+        assert_eq!(journal.ledgers[&source].receipt().refused, runs);
+    }
+    let lists = Vec::from_iter(journal.ledgers.values().map(|it| &it.file.refusals));
+    assert!(lists.iter().map(|it| it.bytes()).sum::<usize>() <= REFUSALS_BYTES);
+    assert!(
+        lists[0].runs().len() == 10 && lists[1].runs().len().abs_diff(lists[2].runs().len()) < 2
+    );
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seine_batch::Cursor;
 use seine_capture::{LastSecond, Refusal};
 use seine_detect::{
-    BlindSpan, BlindSpot, Blindness, Flood, ListedFile, Redated, RefusedRange, Share, SourceReceipt,
+    BlindSpan, BlindSpot, Blindness, Flood, ListedFile, Redated, RefusedRange, SourceReceipt,
 };
 use seine_encryption::Envelope;
 use seine_model::{SECOND, Time};
@@ -16,14 +16,13 @@ use serde::{Deserialize, Serialize};
 pub use crate::file_mark::FileMark;
 use crate::map::{ShardId, SourceId};
 use crate::number::bounded;
+pub use crate::refused::{RefusalList, RefusedRun};
 use crate::streams::{Streams, Terms, Word};
 use crate::tap::{CaptureId, Home, TapBatch, TapMark};
 use crate::wire::{WireError, take};
 
 /// Finished files that a source still knows again.
 const REMEMBERED_FILES: usize = 65_536;
-/// Runs of refused frames that are listed for one file or capture. Older ones are only counted.
-const LISTED_REFUSALS: usize = 4 << 20;
 /// How many of a tap's newest blind spans its receipt lists, and its status.
 const LISTED_BLIND_SPANS: usize = 65_536;
 const SHOWN_BLIND_SPANS: usize = 8;
@@ -117,54 +116,6 @@ pub enum Close {
     End,
     /// Its input broke off. It holds no other source back, and leaves its last second open.
     Cut,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RefusedRun {
-    pub first: u64,
-    pub frames: u64,
-    pub reason: Refusal,
-    /// Without one, all its frames were refused.
-    #[serde(default)]
-    pub share: Option<Box<Share>>,
-}
-
-impl RefusedRun {
-    pub fn whole(first: u64, frames: u64, reason: Refusal) -> Self {
-        Self { first, frames, reason, share: None }
-    }
-
-    /// The frames that were refused.
-    pub fn count(&self) -> u64 {
-        self.share.as_ref().map_or(self.frames, |share| share.count)
-    }
-
-    /// How many plain runs take as much room.
-    fn room(&self) -> usize {
-        1 + self.share.as_ref().map_or(0, |share| share.floods.len() + share.spared.len() / 8)
-    }
-
-    pub fn join(self, runs: &mut VecDeque<Self>) {
-        let kind = |run: &Self| {
-            (run.reason, run.share.as_ref().map(|it| (it.groups, it.floods(), it.reassembly)))
-        };
-        match runs.back_mut() {
-            Some(last)
-                if last.first.checked_add(last.frames) == Some(self.first)
-                    && kind(last) == kind(&self)
-                    && last.room() < LISTED_REFUSALS / 1_024 =>
-            {
-                if let Some((share, more)) = last.share.as_mut().zip(self.share) {
-                    share.count = share.count.saturating_add(more.count);
-                    share
-                        .spared
-                        .extend(more.spared.iter().map(|it| it.saturating_add(last.frames)));
-                }
-                last.frames = last.frames.saturating_add(self.frames);
-            }
-            _ => runs.push_back(self),
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -352,7 +303,7 @@ pub struct File {
     pub mark: FileMark,
     pub finished: bool,
     pub totals: Totals,
-    pub refusals: VecDeque<RefusedRun>,
+    pub refusals: RefusalList,
     #[serde(default)]
     pub blind_spans: VecDeque<BlindSpan>,
     #[serde(default)]
@@ -364,21 +315,9 @@ pub struct File {
 }
 
 impl File {
-    fn list(&mut self, runs: Vec<RefusedRun>) {
-        let are_plain = runs.iter().all(|run| run.room() == 1);
-        runs.into_iter().for_each(|run| run.join(&mut self.refusals));
-        let mut room = 0;
-        let fitting = self.refusals.iter().rev().take_while(|run| {
-            room += run.room();
-            room <= LISTED_REFUSALS
-        });
-        let kept = if are_plain { LISTED_REFUSALS } else { fitting.count() };
-        self.refusals.drain(..self.refusals.len().saturating_sub(kept));
-    }
-
     /// Whether the frame after its mark was refused, for want of a next one to bear out its stamp.
     pub fn ends_in_doubt(&self) -> bool {
-        self.refusals.back().is_some_and(|run| {
+        self.refusals.runs().back().is_some_and(|run| {
             run.reason == Refusal::Future
                 && run.first.checked_add(run.frames) == self.mark.frames.checked_add(2)
         })
@@ -387,8 +326,7 @@ impl File {
     /// That frame is judged anew by the next run, and a receipt has one verdict for it.
     fn take_back_doubt(&mut self) {
         if self.ends_in_doubt() {
-            self.refusals.back_mut().into_iter().for_each(|run| run.frames -= 1);
-            self.refusals.pop_back_if(|run| run.frames == 0);
+            self.refusals.take_back_last_frame();
             self.totals.refused.entry(Refusal::Future).and_modify(|it| *it = it.saturating_sub(1));
         }
     }
@@ -549,7 +487,7 @@ impl Ledger {
         if !spots.is_empty() || batch.tap.is_some() {
             file.group_key = batch.group_key.or(file.group_key);
         }
-        file.list(batch.refusals);
+        batch.refusals.into_iter().for_each(|run| file.refusals.add(run));
         self.progress.note_floods(&spots, batch.promised);
         for span in batch.tap.iter().flat_map(|tap| &tap.blind_spans) {
             span.join(&mut file.blind_spans, LISTED_BLIND_SPANS);
@@ -635,7 +573,7 @@ impl Ledger {
             offered: mark.frames + u64::from(self.file.ends_in_doubt()),
             accepted: totals.accepted,
             refused: totals.refused.values().copied().fold(0, u64::saturating_add),
-            refusals: refusals.iter().map(range).collect(),
+            refusals: refusals.runs().iter().map(range).collect(),
             promised_ns: self.progress.promised,
             checksum: totals.checksum,
             kernel_drops: totals.kernel_drops,

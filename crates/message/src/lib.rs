@@ -24,6 +24,7 @@ pub mod once;
 pub mod planted;
 pub mod problem;
 pub mod provisional;
+mod refused;
 pub mod scout;
 pub mod search;
 pub mod size;
