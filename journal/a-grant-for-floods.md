@@ -1,3 +1,5 @@
+The grant was [replaced by a trial](hold-then-refuse.md).
+
 The grant was [redesigned](a-grant-that-holds.md).
 
 # A grant of work for floods

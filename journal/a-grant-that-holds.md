@@ -1,3 +1,5 @@
+The grant was [replaced by a trial](hold-then-refuse.md).
+
 How much of a rationed flood is taken was [replaced](slow-nodes-and-steady-samples.md#a-rationed-flood).
 
 # A grant that neither a fault nor its own growth upsets

@@ -1,5 +1,6 @@
 //! Whether a source's next frames are accepted, refused or made to wait.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use seine_capture::Refusal;
@@ -12,14 +13,15 @@ use super::outgoing::Outgoing;
 pub use super::permit::Permit;
 use super::permit::Sieve;
 use super::ration::Quota;
-use super::shedding::{Arrear, Head, Position, Shedder, Spooled};
+use super::shedding::{COMMITS_IN_LATENCY, Head, Position, Shedder, Spooled};
+use super::trial::{Outlook, Trial};
 use crate::actor::Now;
-use crate::message::grant::Demand;
+use crate::message::demand::Demand;
 use crate::message::map::{Pressure, View};
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
-use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S};
+use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S, ON_TIME};
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
@@ -68,6 +70,9 @@ pub struct Applicant<'a> {
 
 #[derive(Default)]
 pub struct Admission {
+    trial: Trial,
+    /// The end of the last batch of the census that the trial has heard of.
+    counted_until: Time,
     shedder: Shedder,
     sieve: Sieve,
     /// The end of the stretch that a file is refused for lack of memory, and when it was set.
@@ -87,11 +92,55 @@ pub struct Admission {
 impl Admission {
     pub fn after(arrears: Option<Arrears>, now: Now) -> Self {
         let shedder = arrears.map(|it| Shedder::after(it, now.uptime)).unwrap_or_default();
-        Self { shedder, ..Self::default() }
+        Self { shedder, trial: Trial::after(arrears.and_then(|it| it.cut)), ..Self::default() }
     }
 
     pub fn arrears(&self, now: Now) -> Option<Arrears> {
-        self.shedder.arrears(now.uptime)
+        self.shedder.arrears(now.uptime, self.trial.cut())
+    }
+
+    /// Measures the cluster by its saves. The source's next frames have `waited` so long, and it `can_hold` more.
+    pub fn follow_saves(
+        &mut self,
+        now: Now,
+        view: &View,
+        outgoing: &Outgoing,
+        (waited, can_hold): (Duration, bool),
+    ) {
+        let (clock, pressure) = (&view.clock, &view.clock.pressure);
+        let queued = pressure.lag.saturating_add(outgoing.waited(now));
+        let is_at_work = queued >= ON_TIME / 2 || pressure.saturated || clock.scout.is_some();
+        let outlook = Outlook {
+            // Nothing is saved beside a missing tap, and a scout must not wait for that.
+            progress: clock.saved.max(clock.scout.map_or(0, |it| it.passed)),
+            lag: queued.max(waited.saturating_add(pressure.lag)),
+            awaits_another: !is_at_work && outgoing.ledger().progress.promised > clock.horizon,
+            largest_debt: pressure.largest_debt,
+            able_workers: pressure.able_workers,
+            is_urgent: !can_hold,
+        };
+        self.trial.follow(now.uptime, outlook);
+    }
+
+    /// Takes a chunk that leaves a tap's spool, with the work that is left in it, and the largest set that has paid.
+    pub fn note_sent(&mut self, times: Range<Time>, work: f64, payer: Option<f64>) {
+        self.trial.note_payer(payer, times.end);
+        self.trial.note_sent(times, work);
+    }
+
+    fn count_batches(&mut self, now: Now, view: &View, source: &Applicant) {
+        let census = &source.intake.census;
+        let counted_until = std::mem::replace(&mut self.counted_until, census.until());
+        for (times, work) in census.work_since(counted_until) {
+            match source.manner {
+                Manner::Live => self.trial.note_spooled(times, work),
+                _ => self.trial.note_sent(times, work),
+            }
+        }
+        if source.manner != Manner::Live {
+            let head = (source.spooled.waited, source.manner.can_hold_back());
+            self.follow_saves(now, view, source.outgoing, head);
+        }
     }
 
     /// Whether the next frames, which have `waited` so long, stay where they can still be refused.
@@ -117,6 +166,10 @@ impl Admission {
             follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
             quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
         };
+        if self.trial.holds_back(outgoing.commit() * COMMITS_IN_LATENCY) {
+            self.shedder.note_hold(now.uptime);
+            return true;
+        }
         // Control measures a repair by what the journal has, and drops a scout that is too slow.
         let holes = &view.clock.holes;
         (holes.0.is_empty() || may_be_flood && holes.is_missing(outgoing.source()))
@@ -125,7 +178,7 @@ impl Admission {
     }
 
     pub fn demand(&self) -> Demand {
-        self.sieve.floodgate.demand()
+        Demand { debt: self.trial.debt(), ..self.sieve.floodgate.demand() }
     }
 
     pub fn follow_spool(&mut self, is_full: bool, is_filling: bool) {
@@ -149,12 +202,11 @@ impl Admission {
             unapplied: 0,
             lacks_disk: pressure.state_outgrows_disks,
             can_wait: false,
-            grant: pressure.grant,
-            arrear: match self.has_outwaited_disks && pressure.state_outgrows_disks {
-                true => Arrear::Late,
-                false if will_catch_up => Arrear::None,
-                false => self.shedder.arrear(time),
-            },
+            cut: self.trial.cut(),
+            has_backlog: self.trial.is_catching_up(),
+            is_on_trial: self.trial.is_under_way(),
+            is_late: self.has_outwaited_disks && pressure.state_outgrows_disks
+                || !will_catch_up && self.shedder.is_late_for(time),
         }
     }
 
@@ -174,6 +226,9 @@ impl Admission {
         self.judged_at = now.uptime;
         let mut permit = Permit::none(tuning.full_batch_bytes(), Refusal::Overload);
         let sheds = matches!(manner, Manner::Sheds { .. } | Manner::Live);
+        if sheds {
+            self.count_batches(now, view, source);
+        }
         let position = || position(now, view, source, &self.sieve.floodgate);
         let budget = sheds.then(|| self.shedder.budget(&position())).flatten();
         #[cfg(feature = "planted-bugs")]
@@ -203,6 +258,7 @@ impl Admission {
             means.disk_room_bytes = Some(room.max(least));
         }
         self.sieve.floodgate.review(&source.intake.census, means, passed);
+        self.trial.note_payer(self.sieve.floodgate.largest_payer(), passed);
         if !sheds && pressure.is_full_for_good {
             return outgoing
                 .keeps_up()

@@ -7,6 +7,7 @@ mod permit;
 pub mod ration;
 pub mod shedding;
 pub mod timers;
+mod trial;
 
 use seine_intake::{intake, outgoing, refusals, router};
 #[cfg(feature = "planted-bugs")]

@@ -22,6 +22,7 @@ use seine_model::Time;
 
 use super::backlog::{Backlog, Sample};
 use super::ration::Budget;
+use crate::message::demand::Cut;
 use crate::message::map::ShardId;
 use crate::message::tuning::ms;
 use crate::message::watch::{Arrears, Rates};
@@ -36,7 +37,7 @@ use crate::timing;
 /// waits for about this many pauses of a node that stutters.
 const PAUSES_IN_LATENCY: u32 = 7;
 /// It also waits for so many commits, which count on slow disks.
-const COMMITS_IN_LATENCY: u32 = 6;
+pub(crate) const COMMITS_IN_LATENCY: u32 = 6;
 /// A settled share is changed only by this factor or more.
 const LEAST_CHANGE: f64 = 1.1;
 /// Saves come in bursts, but a rate of so many times the mean shows more capacity.
@@ -90,17 +91,6 @@ pub struct Position<'a> {
     pub quiet_frames_per_s: u64,
     pub refuses_flood: bool,
     pub has_large_flood: bool,
-}
-
-/// What a backlog means for a flood's frames of some time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Arrear {
-    /// There is none, or they came before it and can still be saved in time.
-    #[default]
-    None,
-    Growing,
-    /// Other frames are about to be refused.
-    Late,
 }
 
 #[derive(Default)]
@@ -194,14 +184,19 @@ impl Shedder {
         }
     }
 
-    pub fn arrears(&self, now: Duration) -> Option<Arrears> {
-        self.has_held_back.then(|| Arrears {
+    pub fn arrears(&self, now: Duration, cut: Option<Cut>) -> Option<Arrears> {
+        (self.has_held_back || cut.is_some()).then(|| Arrears {
             lag: self.lag,
             ground_lost: self.backlog.ground_lost,
             is_overloaded: self.is_overloaded(),
             is_holding: now - self.held_at < LOSING_FROM,
             rates: self.backlog.rates(now),
+            cut,
         })
+    }
+
+    pub fn note_hold(&mut self, now: Duration) {
+        (self.has_held_back, self.held_at) = (true, now);
     }
 
     /// Whether the next batch is to stay out of the journal.
@@ -236,7 +231,7 @@ impl Shedder {
         // The workers must not run dry, however large a batch is.
         let holds_back = unsaved + next > most && unsaved > most / 2;
         if holds_back {
-            (self.has_held_back, self.held_at) = (true, now);
+            self.note_hold(now);
         }
         self.meters_backlog |= holds_back && follows_outage && drains_flood;
         self.held_at_frames = holds_back.then_some(unsaved + next).or(self.held_at_frames);
@@ -248,15 +243,12 @@ impl Shedder {
         self.budget.is_none() && self.backlog.follows_fault(now)
     }
 
-    pub fn arrear(&self, time: Time) -> Arrear {
-        let Some(losing_from) = self.losing_from else { return Arrear::None };
+    /// Whether a flood's frames of this time must pay, since others are about to.
+    pub fn is_late_for(&self, time: Time) -> bool {
+        let Some(losing_from) = self.losing_from else { return false };
         let (lost, is_new) = (self.backlog.ground_lost, time >= losing_from);
         let is_last_moment = lost >= 2 * LOSING_FROM && self.delay >= LAST_MOMENT_FOR_FLOODS;
-        match self.budget.is_some() || is_last_moment || is_new && lost >= LATE_FOR_FLOODS {
-            true => Arrear::Late,
-            false if is_new => Arrear::Growing,
-            false => Arrear::None,
-        }
+        self.budget.is_some() || is_last_moment || is_new && lost >= LATE_FOR_FLOODS
     }
 
     /// Not if the workers spend their time on other sources' frames.

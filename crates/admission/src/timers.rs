@@ -29,6 +29,21 @@ pub const REFUSED_WITHIN_S: f64 = 10.0;
 /// From this on it is watched, so that the conversations among it are known by then.
 pub const WATCHED_WITHIN_S: f64 = 3.0 * REFUSED_WITHIN_S;
 
+// Trials.
+/// The journal gets this much more work than the cluster has been seen to save.
+pub const WINDOW_S: f64 = 1.0;
+/// A burst with more debt could not be saved in time, even if it ended now.
+pub const MOST_DEBT_S: f64 = timing::RECOVERY_DELAY as f64 / 1e3;
+/// The cluster has this long to show its rate at that debt, and less at a greater one.
+pub const TRIAL_S: f64 = 4.0;
+pub const SHORTEST_TRIAL_S: f64 = 2.0;
+/// A debt that still grows after so long is a flood's, and the journal may get only so much of it. The first
+/// pair bounds the onset's delay. The others end that of a flood which is only a little too much.
+pub const LASTING_S: [(f64, f64); 3] = [(5.0, 6.0), (10.0, 3.0), (15.0, 1.5)];
+/// What is saved on time for this long has fitted. That is forgotten slowly.
+pub const FITS_OVER_S: f64 = 4.0;
+pub const FITTED_HALVES_IN_S: f64 = 120.0;
+
 // Waits of a source.
 /// Saves come in bursts, so nothing shorter shows a trend, and nothing shorter is a wait.
 pub const A_WHILE: Duration = ms(1_000);
@@ -44,9 +59,9 @@ pub const MEASURED_OVER: Duration = ms(2_000);
 pub const LONGEST_FAULT: Duration = ms(timing::RECOVERY_DELAY - timing::VERDICT);
 
 // Overload.
-/// More than any one stall counts for. A set of new flows with most of the work pays from here on, unless it has fitted.
+/// More than any one stall counts for.
 pub const LOSING_FROM: Duration = ms(3_000);
-/// From here on any large one does.
+/// From here on a large set pays, even if it has fitted before.
 pub const LATE_FOR_FLOODS: Duration = ms(8_000);
 pub const TOO_LATE: Duration = ms(10_000);
 pub const UNCOUNTED: Duration = ms(1_500);

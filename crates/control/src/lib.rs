@@ -360,7 +360,7 @@ impl StateMachine for Control {
                         arrears,
                         demand,
                     } => {
-                        leader.gauge.budget.hear(session.source, demand, now);
+                        leader.gauge.demands.hear(session.source, demand, now);
                         leader.sources.spool_fails.insert(session.source, spool_fails);
                         leader.sources.steps.hear(session.source, session.number, arrears, now);
                         leader.warner.hear_undecoded(session.source, undecoded_percent, now);
@@ -373,7 +373,7 @@ impl StateMachine for Control {
                             leader.warner.hear_undecoded(source, report.undecoded_percent, now);
                             leader.lookout.hear_preview(source, report.previewed, now);
                             leader.sources.steps.hear(source, report.capture, report.arrears, now);
-                            leader.gauge.budget.hear(source, report.demand, now);
+                            leader.gauge.demands.hear(source, report.demand, now);
                         }
                         leader.clock.packet_time.hear(&report, context);
                         leader.sources.hold.hear(&report, now);
@@ -407,7 +407,7 @@ impl StateMachine for Control {
                     Note::Vault { number, oldest, bytes } => {
                         leader.sources.hear_vault(number, oldest, bytes)
                     }
-                    Note::Saved(saved) => leader.sources.hear_saved(saved, context.now.uptime),
+                    Note::Saved(saved) => leader.sources.hear_saved(saved),
                     Note::LostAlerts(lost) => {
                         let known = self.activities.lost_alerts.as_ref();
                         if known.is_none_or(|(known, _)| known.end < lost.end) {

@@ -144,9 +144,7 @@ impl Watchers {
         let passed = scout.map_or(0, |it| it.passed);
         let ahead = scout.map(|it| (it.id, it.horizon));
         let doubt = time.map(|it| it.is_in_doubt);
-        // A slow save must not delay the news of a much smaller grant.
-        let grant = pressure.grant.map(|it| (it.per_s * it.per_s).log2() as u32);
-        let saved_mark = mark((version, sources.saved.until, passed, is_full, doubt, grant));
+        let saved_mark = mark((version, sources.saved.until, passed, is_full, doubt));
         let work_mark = mark((
             version,
             control.horizon,

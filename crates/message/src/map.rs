@@ -651,8 +651,10 @@ pub struct Pressure {
     /// A source that brings no more than this is not the cause of an overload.
     pub quiet_frames_per_s: u64,
     pub hot_shards: Vec<ShardId>,
-    /// For each source's floods. A new leader has none at first.
-    pub grant: Option<crate::grant::Grant>,
+    /// The most that any source has. See [`crate::demand::Demand::debt`].
+    pub largest_debt: f64,
+    /// The pool's workers, which count half while a slow node holds the others up.
+    pub able_workers: f64,
     /// Some open source has a pace of its own, so a lack of time would cost frames or delay.
     pub is_paced: bool,
     /// State over its limit, on the node where that is highest.

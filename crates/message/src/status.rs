@@ -74,9 +74,8 @@ pub struct Status {
     pub memory: Option<Memory>,
     /// Why ingress is refusing frames just now: overload or no memory.
     pub refusing: Option<Refusal>,
-    /// `None` until control's leader has measured it.
     #[serde(default)]
-    pub grant: Option<FloodGrant>,
+    pub flood_work: FloodWork,
     /// Shards with more packets than their worker node gets through.
     pub hot_shards: Vec<u16>,
     pub zones: Zones,
@@ -155,8 +154,7 @@ pub struct Packets {
 
 /// The work of all floods together, in forged SYNs a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct FloodGrant {
-    pub granted_per_s: u64,
+pub struct FloodWork {
     pub offered_per_s: u64,
     pub taken_per_s: u64,
 }

@@ -283,7 +283,7 @@ pub struct TapReport {
     pub undecoded_percent: Option<u8>,
     pub health: TapHealth,
     pub arrears: Option<Arrears>,
-    pub demand: Option<crate::grant::Demand>,
+    pub demand: Option<crate::demand::Demand>,
     /// If it stands at a gap, or has yet to catch up after one: how far it has previewed, or 0.
     pub previewed: Option<Time>,
 }

@@ -84,7 +84,7 @@ pub enum Watcher {
         is_pressed: bool,
         spool_fails: bool,
         arrears: Option<Arrears>,
-        demand: Option<crate::grant::Demand>,
+        demand: Option<crate::demand::Demand>,
     },
     Tap(Box<TapReport>),
     Reader,
@@ -104,6 +104,7 @@ pub struct Arrears {
     /// It has kept some back just now. Otherwise it is as late as it is for reasons of its own.
     pub is_holding: bool,
     pub rates: Option<Rates>,
+    pub cut: Option<crate::demand::Cut>,
 }
 
 /// Frames a second.

@@ -1,5 +1,5 @@
 //! Refuses frames as they leave the spool. The recorder's gate goes by the batches before, so it lets a
-//! flood's onset through, and a backlog was recorded before anybody knew what the cluster could take.
+//! flood's first batch through, and a backlog was recorded before anybody knew what the cluster could take.
 //! This one counts each chunk before it judges it.
 
 use seine_batch::{Cursor, Record, Sharder, SliceError};
@@ -10,7 +10,7 @@ use seine_model::{Addr, Fragment, Packet, SECOND, Stamp, Time};
 
 use super::chunk::{Chunk, Fate, Outline};
 use crate::flood::{Floodgate, Means};
-use crate::message::grant::Demand;
+use crate::message::demand::Demand;
 use crate::message::ledger::RefusedRun;
 use crate::message::map::{Shape, ShardId};
 use crate::message::wire;
@@ -75,6 +75,16 @@ impl Culler {
 
     pub fn demand(&self) -> Demand {
         self.floodgate.demand()
+    }
+
+    pub fn largest_payer(&self) -> Option<f64> {
+        self.floodgate.largest_payer()
+    }
+
+    /// The work that is left in the last chunk, which began at this time.
+    pub fn work_left(&self, from: Time) -> f64 {
+        let last = self.census.as_ref().and_then(|it| it.work_since(from).last());
+        last.map_or(0.0, |(_, work)| work * self.floodgate.share_left())
     }
 
     pub fn apply(&mut self, chunk: Chunk, allowance: Allowance) -> Result<Chunk, SliceError> {

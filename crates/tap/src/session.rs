@@ -23,7 +23,6 @@ pub(super) struct Sessions {
     ends_at_seal: bool,
     /// What control was last told.
     told: Stance,
-    told_flood: f64,
     has_told_inherited_time: bool,
 }
 
@@ -43,18 +42,13 @@ impl TapIngress {
         let (inherited_time, counted_on) = self.inherited_time(now).unzip();
         let has_inherited = inherited_time.is_some()
             && !std::mem::replace(&mut self.sessions.has_told_inherited_time, true);
-        // Other sources may have a flood's onset too, and the next batch must have its share of the grant.
         let demand = self.is_appender().then(|| self.shipping.demand());
-        let flood = demand.map_or(0.0, |it| it.flood_offered);
-        if has_inherited
-            || flood > 2.0 * self.sessions.told_flood
-            || stance.is_news_after(&self.sessions.told) && !self.news.peers.is_empty()
+        if has_inherited || stance.is_news_after(&self.sessions.told) && !self.news.peers.is_empty()
         {
             self.calls.cancel(|tag| *tag == IngressTag::Watch);
         } else if self.calls.any(|tag| *tag == IngressTag::Watch) {
             return;
         }
-        self.sessions.told_flood = flood;
         let (recorder, time_now) = (self.recorder.as_deref(), self.clock.time_at(now.uptime));
         let oldest = self.spool.oldest_after(self.stream.settled()).unwrap_or(time_now);
         let home = Home { folder: self.spool.folder.name, boot: self.clock.boot().id };

@@ -15,11 +15,11 @@ use super::{Shipment, TapIngress};
 use crate::IngressError;
 use crate::actor::Now;
 use crate::admission::{self, Admission, Applicant, Manner, Permit};
-use crate::message::grant::Demand;
+use crate::message::demand::Demand;
 use crate::message::ledger::Line;
 use crate::message::map::{Pressure, View};
 use crate::message::watch::Arrears;
-use crate::shedding::{Arrear, Spooled};
+use crate::shedding::Spooled;
 
 #[derive(Default)]
 pub(super) struct Shipping {
@@ -53,8 +53,8 @@ impl Shipping {
         let (recorded, sent) = (self.admission.demand(), self.culler.demand());
         Demand {
             flood_offered: sent.flood_offered.max(recorded.flood_offered),
-            is_rationed: sent.is_rationed || recorded.is_rationed,
-            ..sent
+            flood_taken: sent.flood_taken,
+            ..recorded
         }
     }
 
@@ -130,14 +130,17 @@ impl TapIngress {
         let (is_full, is_filling) = (self.spool.is_full(), self.spool.is_filling_after(sent_until));
         let may_hold = !self.departure.is_stopped() && !is_filling;
         self.shipping.admission.follow_spool(is_full, is_filling);
+        let waited =
+            |writer: &Writer| Duration::from_nanos(time_now.saturating_sub(writer.until()));
+        let head = (waited(writer), may_hold);
+        self.shipping.admission.follow_saves(now, view, &writer.outgoing, head);
         let holds_back = |admission: &mut Admission, culler: &Culler, writer: &Writer| {
-            let waited = Duration::from_nanos(time_now.saturating_sub(writer.until()));
             may_hold
                 && admission.holds_back(
                     now,
                     view,
                     &writer.outgoing,
-                    waited,
+                    waited(writer),
                     culler.has_large_flood(),
                 )
         };
@@ -172,9 +175,7 @@ impl TapIngress {
             let is_informed = is_in_touch && !self.shipping.admission.is_stale(now);
             let quota = self.shipping.admission.quota().filter(|_| is_informed);
             let mut means = self.shipping.admission.means(view, chunk.outline.from);
-            if !is_informed {
-                means.arrear = Arrear::None;
-            }
+            means.is_late &= is_informed;
             let recorded_until = running.map(|(_, until)| until);
             let allowance = Allowance { quota, means, shape: &view.map.shape, recorded_until };
             let accepted = chunk.batch.accepted;
@@ -184,6 +185,10 @@ impl TapIngress {
             let lacks_memory = Pressure::affordable(view.clock.pressure.memory_share, false) == 0.0;
             let mut chunk =
                 if lacks_memory || gives_way { chunk.refuse_all_for_memory() } else { chunk };
+            let Shipping { admission, culler, .. } = &mut self.shipping;
+            let times = chunk.outline.from..chunk.outline.until;
+            let work = if chunk.batch.accepted > 0 { culler.work_left(times.start) } else { 0.0 };
+            admission.note_sent(times, work, culler.largest_payer());
             self.shipping.undated.count(held.spool, streams.home, self.clock.boot(), &mut chunk);
             let crossed = writer.crossed.take();
             if chunk.tap.mark.port == self.stream.seat().port {

@@ -20,7 +20,6 @@ from lib.taps import counts, tap
 
 def body():
     up("--worker-nodes", 1, "--memory", "3GiB", workers=1)
-    # A faster worker keeps up with what the grant lets in.
     neighbour = slow_worker(17)
     (worker,) = workers()
     tap("quiet")

@@ -3,8 +3,8 @@
 //! The [`Census`] samples the packets that start state, and the *suspects* are the narrowest descriptions
 //! of most of those. A suspect is watched once it is a *surge*, or would soon use up what is left.
 //!
-//! - **Time** is rationed before any is lost. Control grants floods some work, and a source whose surges
-//!   need more refuses groups of their address pairs.
+//! - **Time** is lacking once the source has a [`Cut`]. Its largest sets then lose groups of their address
+//!   pairs, until the rest fits.
 //! - **Room** is lacking once a suspect alone would fill it. That one is refused whole, so the largest goes
 //!   first. The census then finds whatever remains, such as the victim's replies.
 //!
@@ -25,11 +25,10 @@ use seine_intake::census::{Census, Excerpt, FLOW_BYTES, LEAST_FLOWS_PER_S};
 use seine_model::{SECOND, Time};
 
 pub use self::screen::Screen;
-use self::usual::Usual;
+use self::usual::{Usual, converses};
 use self::watch::{Lack, Watch};
-use crate::message::grant::{Demand, Grant, TAKEN_OF_GRANT, fair_share};
+use crate::message::demand::{Cut, Demand};
 use crate::message::ledger::MOST_FLOODS;
-use crate::shedding::Arrear;
 use crate::timers::{FLOW_LASTS_S, REFUSED_WITHIN_S, UNSEEN_FOR_S, WATCHED_WITHIN_S};
 
 /// A surge is described from the newest batches that have so many samples.
@@ -37,13 +36,20 @@ const NEWEST_SAMPLES: usize = 64;
 /// One with no prefix of this length, in IPv4 or IPv6, holds much that is honest, and must be that much larger.
 const NARROW_FROM_BITS: [u8; 2] = [12, 40];
 const WIDE_DISCOUNT: f64 = 4.0;
-/// The shares of a source's work from which a set pays for a backlog, however it came: while ground is
-/// being lost, once alerts are late, and if the set is wide.
-const MOST_WORK: f64 = 0.75;
+/// The shares of a source's work from which sets pay for a backlog, however they came, and from which wide
+/// ones of conversations do.
 const MUCH_WORK: f64 = 1.0 / 3.0;
 const NEARLY_ALL_WORK: f64 = 0.9;
-/// No grant is under this share of its source's other work, since to refuse so little would not help.
-const LEAST_GRANT: f64 = 0.25;
+/// Shares of a cut's capacity. Sets pay until the source needs no more than the first, which leaves time to
+/// catch up. Those that pay keep the second between them, so that a scanner is still named.
+const FITTING_SHARE: f64 = 0.75;
+const SAMPLE_SHARE: f64 = 0.125;
+/// A set is no part of the flood if it has under these shares of the heaviest, and of the capacity.
+const BYSTANDER_UNDER: [f64; 2] = [0.25, 0.5];
+/// Work is estimated from samples, so this much more is the same.
+const SAME_WORK: f64 = 1.1;
+/// The work that is no flood's is the mean of about so many seconds.
+const OTHER_OVER_S: f64 = 1.0;
 /// The groups that are let in of a set which would fill the room may take this share of it.
 const ROOM_FOR_PART: f64 = 0.25;
 /// A source that cannot wait may fill the journal at this rate, or with this much for each frame.
@@ -63,9 +69,13 @@ pub struct Means {
     pub lacks_disk: bool,
     /// The packet time whose frames are accepted, and have yet to take their room.
     pub unapplied: Time,
-    /// Without one, the last still holds.
-    pub grant: Option<Grant>,
-    pub arrear: Arrear,
+    pub cut: Option<Cut>,
+    /// The cluster has yet to catch up, so no sample is let in.
+    pub has_backlog: bool,
+    /// A cut may be near.
+    pub is_on_trial: bool,
+    /// Other frames than a flood's are about to be refused.
+    pub is_late: bool,
     /// A lack of time then costs it nothing.
     pub can_wait: bool,
 }
@@ -75,13 +85,11 @@ pub struct Floodgate {
     watches: Vec<Watch>,
     usual: Usual,
     pub screen: Screen,
-    grant: Option<Grant>,
-    /// The work that surges have taken beyond their grant, before the last review.
-    debt: f64,
-    /// What they took in a second of that one, and its seconds. It is charged once control has heard of it.
-    uncharged: (f64, f64),
-    /// What they offer, over about a second. A scan comes in bursts.
-    mean_offered: f64,
+    /// Work a second that is no surge's.
+    other: f64,
+    /// In hindsight, the share of the last batch's work that stays.
+    share_left: f64,
+    largest_payer: Option<f64>,
     demand: Demand,
     lacks_room: bool,
     /// The end of the last batch that it has reviewed, and the source's time by then.
@@ -96,14 +104,23 @@ impl Floodgate {
         self.demand
     }
 
+    /// The work a second of the largest set that pays for a lack of time.
+    pub fn largest_payer(&self) -> Option<f64> {
+        self.largest_payer
+    }
+
+    pub fn share_left(&self) -> f64 {
+        self.share_left
+    }
+
     pub fn refuses(&self) -> bool {
         !self.screen.floods().sets.is_empty()
     }
 
     /// Whether floods are enough of its source's work to make a backlog.
     pub fn has_large_flood(&self) -> bool {
-        let Demand { flood_offered, other, .. } = self.demand;
-        flood_offered > 0.0 && flood_offered >= MUCH_WORK * (flood_offered + other)
+        let offered = self.demand.flood_offered;
+        offered > 0.0 && offered >= MUCH_WORK * (offered + self.other)
     }
 
     #[inline]
@@ -116,7 +133,7 @@ impl Floodgate {
         self.decide(census, means, now, None);
     }
 
-    /// Decides on the census's last batch, which has yet to be screened. Nothing is carried over but debt.
+    /// Decides on the census's last batch, which has yet to be screened.
     pub fn review_in_hindsight(&mut self, census: &Census, means: Means, sifted: Sifted) {
         self.decide(census, means, census.until(), Some(sifted));
     }
@@ -129,7 +146,6 @@ impl Floodgate {
         let Some(news) = census.since(self.reviewed.0) else { return };
         let (_, before) = std::mem::replace(&mut self.reviewed, (census.until(), now));
         let elapsed_s = ((now - before) as f64 / SECOND as f64).max(news.seconds / 2.0);
-        self.grant = means.grant.or(self.grant);
         for (watch, refused) in self.watches.iter_mut().zip(self.screen.take_refused()) {
             watch.refused_per_s =
                 if hindsight.is_some() { 0.0 } else { refused as f64 / elapsed_s };
@@ -141,38 +157,29 @@ impl Floodgate {
         let room = Room::of(&means);
         self.find_burdens(census, &means, &room, hindsight.is_some(), now);
         let other = self.measure(&news, now, hindsight);
-        let limit = self.limit(&means, other, news.seconds, hindsight.is_some());
-        let surges = Vec::from_iter(self.surges().map(|it| it.offered));
-        let share = limit.map_or(f64::INFINITY, |it| fair_share(surges, it));
-        let has_recovered = limit.is_none() && self.has_fitted() && means.arrear == Arrear::None;
-        for watch in &mut self.watches {
+        self.other += (other - self.other) * news.seconds / (news.seconds + OTHER_OVER_S);
+        let shares = self.shares(&means, other);
+        self.largest_payer = (self.watches.iter().zip(&shares))
+            .filter_map(|(watch, share)| share.map(|_| watch.offered))
+            .reduce(f64::max);
+        for (watch, share) in self.watches.iter_mut().zip(shares) {
+            // Conversations must be known before their set is refused.
+            watch.is_near_refusal |=
+                means.is_on_trial && watch.is_surge && !watch.is_of_handshakes();
             let fitting = match watch.lack {
                 Some(Lack::Room) => room.share_for(watch.lasting_bytes_per_s(), &means),
                 Some(Lack::Bulk) => 0.0,
                 _ => 1.0,
             };
-            if has_recovered {
+            if means.cut.is_none() && !(means.is_late || means.is_on_trial || means.lacks_disk) {
                 watch.give_back();
             }
             watch.allow(fitting, means.lacks_disk, share, news.seconds, now);
         }
         self.watches.retain(|it| it.goes_on(now));
         self.lacks_room = self.watches.iter().any(|it| it.lack == Some(Lack::Room));
-        self.note_demand(&news, other, hindsight.is_some());
+        self.note_demand(other, hindsight.is_some());
         self.set_screen(census.key, hindsight.is_some());
-    }
-
-    fn has_fitted(&self) -> bool {
-        self.grant.is_some_and(|it| it.has_fitted)
-    }
-
-    /// The share of its source's work from which a set pays for the backlog, whatever the grant.
-    fn blamed_share(&self, arrear: Arrear) -> Option<f64> {
-        match arrear {
-            Arrear::Late => Some(MUCH_WORK),
-            Arrear::Growing if !self.has_fitted() => Some(MOST_WORK),
-            _ => None,
-        }
     }
 
     fn surges(&self) -> impl Iterator<Item = &Watch> {
@@ -204,19 +211,32 @@ impl Floodgate {
         let is_journal_full = journal > allowed && !means.can_wait && !has_hindsight;
         let too_bulky = if is_journal_full { journal / 2.0 } else { f64::INFINITY };
         let watched = room.watched.min(room.too_large).max(LEAST_BYTES_PER_S);
-        let blamed_share = self.blamed_share(means.arrear);
-        let least = blamed_share.map_or(watched.min(too_bulky), |_| LEAST_BYTES_PER_S);
+        let lacks_time = !means.can_wait && (means.is_late || means.cut.is_some());
+        let least = if lacks_time { LEAST_BYTES_PER_S } else { watched.min(too_bulky) };
         let is_answered = |traits: &Traits, time| {
             let mut refused = self.watches.iter().filter(|it| it.lack.is_some());
             refused.any(|it| (has_hindsight || time <= it.cut_at) && it.matches(traits))
         };
         let refused = self.watches.iter().map(|it| it.refused_per_s * it.work_per_packet);
         let work = census.work_per_s() + refused.sum::<f64>();
-        for suspect in census.suspects(least, is_answered) {
+        let suspects = census.suspects(least, is_answered);
+        let unanswered = suspects.iter().filter(|it| !converses(it)).map(Suspect::work_per_s);
+        let are_many_unanswered = unanswered.sum::<f64>() >= census.work_per_s() * MUCH_WORK;
+        for suspect in suspects {
             let (weight, is_wide) = (suspect.bytes_per_s / discount(&suspect), is_wide(&suspect));
             let too_large = (room.too_large / suspect.lasting_share).max(LEAST_BYTES_PER_S);
-            // Even one flow's names can fill the memory, and all other pairs would pay for that.
-            if suspect.flows_per_s < LEAST_FLOWS_PER_S && weight < too_large {
+            let blamed_share = if is_wide { NEARLY_ALL_WORK } else { MUCH_WORK };
+            let is_large = suspect.work_per_s() >= work * blamed_share;
+            let is_cut = means.cut.is_some_and(|cut| {
+                suspect.work_per_s() >= bystander_under(cut, 0.0)
+                    && (is_large || are_many_unanswered && !converses(&suspect))
+            });
+            let is_blamed = lacks_time && (is_cut || is_large && means.is_late);
+            // Even one flow's names can take the memory or the time, and all other pairs would pay for that.
+            if suspect.flows_per_s < LEAST_FLOWS_PER_S
+                && weight < too_large
+                && !(is_cut && is_large)
+            {
                 continue;
             }
             // Honest first packets are small, and ever so many of them are not bulky.
@@ -224,8 +244,6 @@ impl Floodgate {
             let lack = (weight >= too_large)
                 .then_some(Lack::Room)
                 .or((bulk >= too_bulky).then_some(Lack::Bulk));
-            let blamed_share = blamed_share.map(|it| if is_wide { NEARLY_ALL_WORK } else { it });
-            let is_blamed = blamed_share.is_some_and(|it| suspect.work_per_s() >= work * it);
             if (lack.is_some() || is_blamed || weight >= watched)
                 && let Some(watch) = self.watch(&suspect, now)
             {
@@ -278,51 +296,45 @@ impl Floodgate {
         other
     }
 
-    /// The work a second that the surges may take, if they are over their grant.
-    fn limit(&mut self, means: &Means, other: f64, seconds: f64, is_ahead: bool) -> Option<f64> {
-        let [offered, taken] = [|it: &Watch| it.offered, |it: &Watch| it.taken]
-            .map(|work| self.surges().map(work).sum::<f64>());
-        let blamed_share = self.blamed_share(means.arrear);
-        let is_blamed = blamed_share.is_some_and(|it| offered >= it * (offered + other));
-        let grant = if is_blamed { Grant::default() } else { self.grant? };
-        let is_scan = self.surges().all(Watch::is_from_one_host);
-        let goes_on = !is_ahead && self.surges().any(Watch::is_refused);
-        // One that has been too much must fit with room to spare, or its refusal would come and go.
-        let is_new = !goes_on || grant.has_fitted;
-        let grant = if is_scan && is_new { grant.at_least(grant.for_one_host) } else { grant };
-        let Grant { per_s, burst, .. } = grant.at_least(LEAST_GRANT * other.max(self.demand.other));
-        let owed =
-            |debt: f64, (taken, seconds): (f64, f64)| (debt + (taken - per_s) * seconds).max(0.0);
-        self.debt = owed(self.debt, self.uncharged).min(burst);
-        let debt = owed(self.debt, (taken, seconds));
-        self.mean_offered += (offered - self.mean_offered) * seconds / (seconds + 1.0);
-        let is_quiet = self.grant.is_some_and(|it| self.mean_offered <= it.quiet);
-        let most = if is_new { per_s } else { per_s * TAKEN_OF_GRANT };
-        let is_over = !(means.can_wait || is_quiet) && offered > most && (goes_on || debt > burst);
-        self.uncharged = (if is_over { per_s * TAKEN_OF_GRANT } else { taken }, seconds);
-        // Conversations must be known before their set is refused.
-        for watch in self.watches.iter_mut().filter(|it| it.is_surge && !it.is_of_handshakes()) {
-            watch.is_near_refusal |= !is_ahead && offered > per_s * TAKEN_OF_GRANT;
+    /// For each watch that pays for a lack of time, the work a second that it may take. The largest go first.
+    fn shares(&self, means: &Means, other: f64) -> Vec<Option<f64>> {
+        let mut shares = vec![None; self.watches.len()];
+        let offered = self.surges().map(|it| it.offered).sum::<f64>();
+        let largest = self.surges().map(|it| it.offered).fold(0.0, f64::max);
+        let cut = match means.cut {
+            _ if means.can_wait => return shares,
+            cut if means.is_late && offered >= MUCH_WORK * (offered + other) => {
+                Cut { capacity: 0.0, fitted: 0.0, ..cut.unwrap_or_default() }
+            }
+            Some(cut) => cut,
+            None => return shares,
+        };
+        let fitting = (cut.capacity * FITTING_SHARE).max(cut.fitted * SAME_WORK);
+        let bystander = bystander_under(cut, largest);
+        let mut surges = Vec::from_iter(self.watches.iter().enumerate().filter(|it| it.1.is_surge));
+        surges.sort_by(|a, b| b.1.offered.total_cmp(&a.1.offered));
+        let mut rest = offered + other.min(self.other);
+        surges.retain(|(_, it)| {
+            let pays = rest > fitting && (it.offered >= bystander || it.is_refused());
+            rest -= if pays { it.offered } else { 0.0 };
+            pays
+        });
+        let sample =
+            if cut.is_repeated || means.has_backlog { 0.0 } else { cut.capacity * SAMPLE_SHARE };
+        for (at, watch) in &surges {
+            tracing::debug!(watch.offered, self.other, fitting, means.is_late, ?watch.example, "a set pays");
+            shares[*at] = Some(watch.sample_of(sample / surges.len() as f64));
         }
-        if offered > 0.0 {
-            tracing::debug!(
-                offered, taken, other, per_s, debt, is_blamed, is_ahead, is_over, "surges"
-            );
-        }
-        // A flood's price is unknown at first.
-        let part = if goes_on || is_scan { TAKEN_OF_GRANT } else { TAKEN_OF_GRANT / 2.0 };
-        is_over.then_some(per_s * part)
+        shares
     }
 
-    fn note_demand(&mut self, news: &Excerpt, other: f64, has_hindsight: bool) {
+    fn note_demand(&mut self, other: f64, has_hindsight: bool) {
         let taken = |it: &Watch| if has_hindsight { it.taken * it.share_left() } else { it.taken };
-        let newest = Demand {
-            other,
-            flood_taken: self.surges().map(taken).sum(),
-            flood_offered: self.surges().map(|it| it.offered).sum(),
-            is_rationed: self.surges().any(Watch::is_refused),
-        };
-        self.demand.follow(newest, news.seconds);
+        let flood_taken = self.surges().map(taken).sum();
+        let flood_offered = self.surges().map(|it| it.offered).sum();
+        let recorded = other + self.surges().map(|it| it.taken).sum::<f64>();
+        self.share_left = if recorded > 0.0 { (other + flood_taken) / recorded } else { 1.0 };
+        self.demand = Demand { flood_taken, flood_offered, debt: 0.0 };
     }
 
     fn set_screen(&mut self, key: u64, has_hindsight: bool) {
@@ -333,6 +345,16 @@ impl Floodgate {
             let floods = Vec::from_iter(self.screen.floods().sets.iter().map(|it| it.to_string()));
             tracing::info!(?floods, "the floods that are refused have changed");
         }
+    }
+}
+
+/// The work a second under which a set is no part of the flood, beside this `largest` one.
+fn bystander_under(cut: Cut, largest: f64) -> f64 {
+    let beside_flood = cut.heaviest.max(largest) * BYSTANDER_UNDER[0];
+    match cut {
+        Cut { is_repeated: true, .. } => largest * BYSTANDER_UNDER[0],
+        Cut { capacity: 0.0, .. } => beside_flood,
+        _ => beside_flood.min(cut.capacity * BYSTANDER_UNDER[1]),
     }
 }
 

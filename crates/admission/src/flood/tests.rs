@@ -13,8 +13,10 @@ const SHORT: Means = Means {
     disk_room_bytes: None,
     lacks_disk: false,
     unapplied: 0,
-    grant: None,
-    arrear: Arrear::None,
+    cut: None,
+    has_backlog: false,
+    is_on_trial: false,
+    is_late: false,
     can_wait: false,
 };
 
@@ -153,7 +155,7 @@ fn a_flood_between_two_hosts_is_found_in_any_shard() {
 
 #[test]
 fn so_is_one_from_a_few_dozen_or_hundred_hosts() {
-    let slow = Means { arrear: Arrear::Growing, ..Means::default() };
+    let slow = Means { is_late: true, ..Means::default() };
     for hosts in [12, 25, 40, 60, 100, 150, 256, 700] {
         let forge = |rng: &mut Rng| syn(Addr::v4(0x0a62_0000 + rng.u32(..hosts)), VICTIM, rng);
         let (named, leaked) = flood(slow, forge);
@@ -219,7 +221,7 @@ fn datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room() {
         &*[&[0, 1, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0][..], &[[9; 10]; 25].concat(), &[0, 0, 1, 0, 1]]
             .concat()
             .leak();
-    let slow = Means { arrear: Arrear::Growing, ..Means::default() };
+    let slow = Means { is_late: true, ..Means::default() };
     for (hosts, ports) in [(1, 1), (1, 50), (9, 1), (50, 1), (1, 30_000), (30_000, 1)] {
         let forge = |rng: &mut Rng| Packet {
             src: Addr::v4(0x0a62_0000 + rng.u32(..hosts)),

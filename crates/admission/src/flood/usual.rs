@@ -19,6 +19,10 @@ const LEAST_RISE: f64 = 1.25;
 /// A surge's flows have fewer packets in their first batch. With no past, they must even be unanswered.
 const PACKETS_OF_A_FLOW: [f64; 2] = [1.5, 2.75];
 
+pub(super) fn converses(suspect: &Suspect) -> bool {
+    suspect.packets_per_flow >= PACKETS_OF_A_FLOW[1]
+}
+
 #[derive(Default)]
 pub(super) struct Usual {
     periods: VecDeque<Period>,

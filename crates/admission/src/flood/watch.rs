@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
+use ipnet::IpNet;
 use seine_detect::{Flood, FloodKind, GROUPS, Group, Traits};
 use seine_intake::census::LEAST_FLOWS_PER_S;
 use seine_intake::census::suspects::{LEAST_SAMPLES, Sample, Suspect};
@@ -11,7 +12,7 @@ use seine_model::Time;
 use super::screen::{Order, Spared, is_handshake};
 use super::usual::SURGE;
 use super::widen;
-use crate::message::grant::FLOW_WORK;
+use crate::message::demand::FLOW_WORK;
 use crate::timers::{
     CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, MISS_LASTS_S, RATE_OVER_S, seconds_between,
 };
@@ -36,13 +37,14 @@ pub(super) enum Lack {
 pub(super) struct Watch {
     flood: Flood,
     pub example: Traits,
-    /// It is paid from the grant.
+    /// It pays for a lack of time or of disks.
     pub is_surge: bool,
     pub is_near_refusal: bool,
     pub lack: Option<Lack>,
     spared: Spared,
     /// Its replies go with it, or they would start the flows instead.
     is_answered: bool,
+    has_few_flows: bool,
     /// The groups that are let in, from the first on.
     kept: f64,
     /// In hindsight, those that the batch still has.
@@ -71,6 +73,7 @@ impl Watch {
             lack: None,
             spared: Spared::Regulars,
             is_answered: ANSWERED.contains(&suspect.packets_per_flow),
+            has_few_flows: suspect.flows_per_s < LEAST_FLOWS_PER_S,
             kept: ALL_GROUPS,
             sifted: None,
             offered: work,
@@ -112,8 +115,16 @@ impl Watch {
         is_handshake(self.flood.kind)
     }
 
-    pub fn is_from_one_host(&self) -> bool {
-        self.flood.from.prefix_len() == self.flood.from.max_prefix_len()
+    /// What it keeps of this work a second. The groups of few pairs are no sample, and a batch that has
+    /// been sifted is not cut again for the noise in its count.
+    pub fn sample_of(&self, work: f64) -> f64 {
+        let is_sifted = self.sifted.is_some_and(|it| it < ALL_GROUPS);
+        let is_host = |it: IpNet| it.prefix_len() == it.max_prefix_len();
+        match self.has_few_flows || is_host(self.flood.from) && is_host(self.flood.to) {
+            true => 0.0,
+            false if is_sifted => 2.0 * work,
+            false => work,
+        }
     }
 
     pub fn lasting_bytes_per_s(&self) -> f64 {
@@ -160,7 +171,15 @@ impl Watch {
     }
 
     /// Cuts it at once to a surge's `share` of work, or to its part that is `fitting` the room, and gives groups back slowly.
-    pub fn allow(&mut self, fitting: f64, lacks_disk: bool, share: f64, seconds: f64, now: Time) {
+    pub fn allow(
+        &mut self,
+        fitting: f64,
+        lacks_disk: bool,
+        share: Option<f64>,
+        seconds: f64,
+        now: Time,
+    ) {
+        let share = share.unwrap_or(f64::INFINITY);
         let whole = self.sifted.unwrap_or(ALL_GROUPS);
         let wanted = match self.is_surge {
             true if lacks_disk => 0.0,
@@ -222,7 +241,12 @@ impl Watch {
                 to_port,
             }),
             first_group: refuses.then_some(self.kept as Group),
-            spared: if has_hindsight { Spared::UnderWay } else { self.spared },
+            spared: match has_hindsight {
+                // Its flows are the flood.
+                _ if self.is_surge && self.has_few_flows => Spared::None,
+                true => Spared::UnderWay,
+                false => self.spared,
+            },
             is_followed: refuses
                 || self.is_near_refusal && self.sifted.is_none_or(|it| it == ALL_GROUPS),
         }

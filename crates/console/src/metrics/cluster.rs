@@ -25,8 +25,8 @@ pub(crate) fn cluster(metrics: &mut Metrics, status: Option<&Status>) {
     metrics.one("cluster_store_state_bytes", "Memory of shared rule state, for each copy.", status.store_state_bytes as f64);
     let fullest = status.memory.as_ref().map(|memory| ([], memory.share()));
     metrics.family("cluster_state_limit_ratio", "State over its limit, on the node where that is highest.", [], fullest);
-    let grant = status.grant.iter().flat_map(|it| [(["granted"], it.granted_per_s as f64), (["offered"], it.offered_per_s as f64), (["taken"], it.taken_per_s as f64)]);
-    metrics.family("cluster_flood_work", "The work of all floods, in forged SYNs a second: `granted`, `offered` or `taken`.", ["part"], grant);
+    let floods = [(["offered"], status.flood_work.offered_per_s as f64), (["taken"], status.flood_work.taken_per_s as f64)];
+    metrics.family("cluster_flood_work", "The work of all floods, in forged SYNs a second: `offered` or `taken`.", ["part"], floods);
     metrics.one("cluster_hot_shards", "Shards with more packets than their node gets through.", status.hot_shards.len() as f64);
     metrics.one("cluster_stream_omissions_total", "Times that a reader needed bytes which ingress leaves out. It restarts at an election.", status.stream_omissions as f64);
     metrics.one("cluster_store_updates_total", "Updates to shared rule state.", status.store_updates as f64);

@@ -1,6 +1,6 @@
 //! Room in memory and on disks, and the pressure that ingress is told.
 
-pub(crate) mod budget;
+pub(crate) mod demands;
 pub(crate) mod disks;
 pub(crate) mod incidents_room;
 pub(crate) mod keeper_memory;

@@ -8,7 +8,7 @@ use seine_capture::Refusal;
 use seine_model::SECOND;
 use seine_rules::Program;
 
-use super::budget::{Budget, Workers};
+use super::demands::Demands;
 use super::disks::{Disks, Room};
 use super::incidents_room::IncidentsRoom;
 use super::keeper_memory::KeeperMemory;
@@ -30,7 +30,7 @@ pub(crate) const SATURATED: f32 = 0.7;
 /// Workers that are this busy on average wait for no source.
 const FLAT_OUT: f64 = 0.9;
 /// A quiet source brings this many times less than an even share of what the workers get through.
-pub(super) const QUIET: u64 = 8;
+const QUIET: u64 = 8;
 /// The reasons for a refusal that say what the cluster lacks.
 const LACKS: [Refusal; 2] = [Refusal::NoMemory, Refusal::Overload];
 /// Floods are accepted up to this share of a limit, which leaves the rest to everything else.
@@ -53,7 +53,7 @@ pub(crate) struct PressureGauge {
     pub pressure: Pressure,
     /// The node whose state is nearest to its limit.
     pub fullest: Option<Memory>,
-    pub budget: Budget,
+    pub demands: Demands,
     pub disks: Disks,
     pub disk_room: Room,
     pub disk_spare_bytes: u64,
@@ -137,18 +137,19 @@ impl PressureGauge {
             .any(|(info, progress)| info.live && !progress.standing.is_sealed());
         let file_credit_bytes = (self.disk_spare_bytes / MOST_DISK_PER_JOURNAL_BYTE)
             .min(unused_bytes / MOST_WAITING_PER_JOURNAL_BYTE);
-        let mut workers = workers(control, scheduler, now);
         // In an overload sources drift apart, and those ahead would empty their spools into it.
-        let awaits_source = workers.busy < FLAT_OUT && awaits_source(control, sources, now);
-        workers.is_disturbed |= awaits_source;
-        self.budget.review(sources.steps.last_save, workers, now);
+        let awaits_source =
+            busy_share(control, scheduler) < FLAT_OUT && awaits_source(control, sources, now);
+        let has_straggler = scheduler.has_straggler(control);
+        self.demands.forget_silent(now);
         self.pressure = Pressure {
-            grant: self.budget.grant(open),
+            largest_debt: self.demands.largest_debt(),
+            able_workers: f64::from(control.pool.workers()) / if has_straggler { 2.0 } else { 1.0 },
             lag: self.pressure.lag,
-            saturated: workers.is_saturated,
+            saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
             used_share: used_share(control, scheduler),
             is_room_unknown: !control.pool.nodes.keys().all(|id| scheduler.heard.contains_key(id)),
-            has_straggler: scheduler.has_straggler(control),
+            has_straggler,
             awaits_source,
             quiet_frames_per_s: applied_per_s / (open * QUIET),
             hot_shards: hot_shards(control, scheduler),
@@ -318,18 +319,14 @@ fn awaits_source(control: &Control, sources: &SourceTracker, now: Duration) -> b
     })
 }
 
-fn workers(control: &Control, scheduler: &Scheduler, now: Duration) -> Workers {
+fn busy_share(control: &Control, scheduler: &Scheduler) -> f64 {
     // A node that is not saturated may be running on fewer threads than it has.
     let used = control.pool.nodes.iter().filter_map(|(id, node)| {
         let (heard, workers) = (scheduler.heard.get(id)?, node.workers as f32);
         let threads = if heard.busy >= SATURATED { heard.busy * workers } else { heard.busy };
         Some(f64::from(threads.max(heard.cores).min(workers)))
     });
-    Workers {
-        busy: used.sum::<f64>() / f64::from(control.pool.workers().max(1)),
-        is_saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),
-        is_disturbed: scheduler.is_recovering(control, now) || scheduler.has_straggler(control),
-    }
+    used.sum::<f64>() / f64::from(control.pool.workers().max(1))
 }
 
 fn used_share(control: &Control, scheduler: &Scheduler) -> f64 {

@@ -20,8 +20,6 @@ pub(crate) struct Lag {
     /// Horizons that are not yet saved, each with an uptime and how long it had waited by then.
     steps: VecDeque<(Time, Duration, Duration)>,
     has_inherited: bool,
-    /// The last saved time, and how long its oldest step had waited.
-    pub last_save: (Time, Duration),
     /// Each with the ingress that told of it, and when.
     arrears: BTreeMap<SourceId, (Arrears, u64, Duration)>,
 }
@@ -48,10 +46,7 @@ impl Lag {
         }
     }
 
-    pub fn save(&mut self, until: Time, now: Duration) {
-        if until > self.last_save.0 {
-            self.last_save = (until, self.at(now));
-        }
+    pub fn save(&mut self, until: Time) {
         self.steps.retain(|(horizon, ..)| *horizon > until);
     }
 

@@ -57,7 +57,7 @@ pub(crate) fn status(control: &Control, leader: &Leader, context: &Context) -> S
         trimmed_ns: control.trim,
         lag_ms: leader.sources.lag(now).as_millis() as u64,
         delay_ms: leader.delay.longest().max(leader.sources.lag(now)).as_millis() as u64,
-        grant: leader.gauge.budget.status(),
+        flood_work: leader.gauge.demands.flood_work(),
         journal_bytes: total(control.progress.values().map(|progress| progress.totals.bytes)),
         stream_omissions: leader.replies.omissions,
         store_updates: saved.tally.updates,

@@ -109,11 +109,11 @@ impl SourceTracker {
         self.vaults.insert(number, (oldest, bytes));
     }
 
-    pub fn hear_saved(&mut self, saved: Saved, now: Duration) {
+    pub fn hear_saved(&mut self, saved: Saved) {
         self.has_heard_saved = true;
         let until = saved.until;
         if until >= self.saved.until && saved.tally.packets >= self.saved.tally.packets {
-            self.steps.save(until, now);
+            self.steps.save(until);
             self.saved = saved;
         }
     }

@@ -14,7 +14,7 @@ use seine_model::{Fragment, SECOND, Time};
 
 use self::sightings::{Sightings, may_start_flow};
 use self::suspects::{Sample, Suspect};
-use crate::message::grant::FLOW_WORK;
+use crate::message::demand::FLOW_WORK;
 use crate::message::map::ShardId;
 
 /// Fewer are no flood, however little is left.
@@ -271,6 +271,13 @@ impl Census {
 
     pub fn work_per_s(&self) -> f64 {
         self.frames_per_s() + self.state_bytes_per_s() / BYTES_PER_WORK
+    }
+
+    /// The times and the work of each batch that has ended after this time.
+    pub fn work_since(&self, time: Time) -> impl Iterator<Item = (Range<Time>, f64)> {
+        let from = self.rounds.iter().rposition(|it| it.until <= time).map_or(0, |at| at + 1);
+        let work = |it: &Round| it.frames as f64 + it.state_bytes / BYTES_PER_WORK;
+        self.rounds.range(from..).map(move |it| (it.until - it.span..it.until, work(it)))
     }
 
     /// The end of the last batch.

@@ -2,6 +2,7 @@
 //! Nothing is started again unless the scene does it.
 
 mod building;
+mod bursts;
 mod clocks;
 mod crashes;
 mod cuts;
@@ -30,6 +31,8 @@ use seine_cluster::status::{self, ProblemKind, Standing, Status};
 use seine_cluster::{Charter, Request, Tier, Tuning};
 use seine_model::{SECOND, Time};
 use seine_rules::RuleSet;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use self::wires::Wire;
 use crate::check;
@@ -78,6 +81,11 @@ impl Stage {
     }
 
     fn play(self, steps: impl Fn(&mut Scene)) {
+        if let Ok(targets) = std::env::var("SIM_LOG") {
+            let logs = tracing_subscriber::fmt::layer().with_test_writer().without_time();
+            let targets: Targets = targets.parse().expect("SIM_LOG is like seine_admission=debug");
+            _ = tracing_subscriber::registry().with(logs).with(targets).try_init();
+        }
         for seed in 0..SEEDS {
             println!("seed {seed}");
             steps(&mut self.set(Rng::with_seed(seed)));

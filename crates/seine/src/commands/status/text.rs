@@ -48,13 +48,10 @@ pub fn print(status: &Status, out: &mut impl Write) -> io::Result<()> {
     for (frames, how) in lost.into_iter().filter(|(frames, _)| *frames > 0) {
         writeln!(out, "         {} {how}", HumanCount(frames))?;
     }
-    if let Some(grant) = status.grant.filter(|it| it.offered_per_s > 0) {
-        let [offered, taken, granted] =
-            [grant.offered_per_s, grant.taken_per_s, grant.granted_per_s].map(HumanCount);
-        writeln!(
-            out,
-            "Floods   {offered} offered, {taken} taken, {granted} granted, in SYNs a second"
-        )?;
+    if status.flood_work.offered_per_s > 0 {
+        let work = status.flood_work;
+        let [offered, taken] = [work.offered_per_s, work.taken_per_s].map(HumanCount);
+        writeln!(out, "Floods   {offered} offered, {taken} taken, in SYNs a second")?;
     }
     if status.withheld_events > 0 {
         let events = HumanCount(status.withheld_events);

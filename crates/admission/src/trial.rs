@@ -1,0 +1,324 @@
+//! Finds out whether the cluster can manage what a source brings, while that can still be refused.
+//!
+//! A burst and a flood are alike in their first second, and an idle cluster cannot show what it can do. So:
+//!
+//! 1. **Hold.** The journal gets only a second more work than the cluster has been seen to save. The rest
+//!    waits in the spool or the file. Each save shows more, so this window opens as TCP's does.
+//! 2. **Cut.** The *debt* is the work beyond that rate, counted in packet time, so no fault adds to it. Floods are
+//!    refused once it is too large for any burst, or goes on growing ([`LASTING_S`]). The cluster first has some
+//!    seconds to show a higher rate.
+//! 3. **Release.** The cut is the source's, so a flood that moves gets no new patience. It ends once no set has
+//!    had to pay for a while.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use seine_intake::census::LEAST_FLOWS_PER_S;
+use seine_model::Time;
+
+use crate::message::demand::{Cut, FLOW_WORK};
+use crate::timers::{
+    A_WHILE, CALM_FOR, FITS_OVER_S, FITTED_HALVES_IN_S, LASTING_S, MEASURED_OVER, MOST_DEBT_S,
+    ON_TIME, SHORTEST_TRIAL_S, TRIAL_S, WINDOW_S, seconds_between,
+};
+
+/// Any cluster is taken to manage this much, since less is no flood.
+const LEAST_RATE: f64 = LEAST_FLOWS_PER_S * FLOW_WORK;
+/// A source with less than this share of another's debt is slowed by that one, and learns nothing of the cluster.
+const OUTWEIGHED_UNDER: f64 = 0.25;
+/// Beyond so many, the older ones are joined in pairs.
+const MOST_STINTS: usize = 256;
+
+/// The work of some packet time.
+#[derive(Clone, Copy)]
+struct Stint {
+    from: Time,
+    until: Time,
+    work: f64,
+}
+
+/// One step of the saved time.
+#[derive(Clone, Copy, Debug, Default)]
+struct Save {
+    took_s: f64,
+    covered_s: f64,
+    work: f64,
+    /// The cluster was at work on this source's queue all that time.
+    is_telling: bool,
+}
+
+/// How the cluster stands as a source hears of it.
+#[derive(Clone, Copy)]
+pub struct Outlook {
+    /// Alerts have been raised up to here.
+    pub progress: Time,
+    /// How long the source's oldest frame has waited.
+    pub lag: Duration,
+    /// The cluster has time to spare, and waits for another source.
+    pub awaits_another: bool,
+    pub largest_debt: f64,
+    pub able_workers: f64,
+    /// The source can keep no more back.
+    pub is_urgent: bool,
+}
+
+#[derive(Default)]
+pub struct Trial {
+    unsaved: VecDeque<Stint>,
+    spooled: VecDeque<Stint>,
+    sent_until: Time,
+    progress: Option<(Time, Duration)>,
+    was_held: bool,
+    /// The most work a second that has lately been saved on time, and the saves that are to show the next.
+    fitted: f64,
+    steady: Save,
+    /// The newest saves since the source has had a queue of more than has fitted, and the packet time of that.
+    saves: VecDeque<Save>,
+    began: Option<Time>,
+    /// The debt of the earlier ones.
+    lost_s: f64,
+    cut: Option<Cut>,
+    /// The packet time up to which sets have had to pay.
+    paid_until: Time,
+    /// The debt at the last cut, which slows the cluster until what was sent by then is saved.
+    cut_debt: (f64, Time),
+    /// Alerts have not been on time since that cut.
+    is_catching_up: bool,
+    able_workers: f64,
+}
+
+impl Trial {
+    /// Goes on with the cut of the source's last ingress.
+    pub fn after(cut: Option<Cut>) -> Self {
+        let cut = cut.filter(Cut::is_sound);
+        Self { cut, fitted: cut.map_or(0.0, |it| it.fitted), ..Self::default() }
+    }
+
+    /// A pool that has grown since is taken to manage that much more.
+    pub fn cut(&self) -> Option<Cut> {
+        self.cut.map(|cut| {
+            let able_workers = self.able_workers.max(cut.able_workers);
+            let growth = able_workers.max(1.0) / cut.able_workers.max(1.0);
+            Cut { capacity: cut.capacity * growth, able_workers, ..cut }
+        })
+    }
+
+    pub fn note_spooled(&mut self, times: Range<Time>, work: f64) {
+        if times.end > self.sent_until {
+            push(&mut self.spooled, Stint { from: times.start, until: times.end, work });
+        }
+    }
+
+    pub fn note_sent(&mut self, times: Range<Time>, work: f64) {
+        if self.sent_until == 0 {
+            self.paid_until = self.paid_until.max(times.end);
+        }
+        self.sent_until = times.end;
+        take_before(&mut self.spooled, times.end);
+        push(&mut self.unsaved, Stint { from: times.start, until: times.end, work });
+        self.cut.take_if(|_| times.end >= self.paid_until.saturating_add(CALM_FOR));
+    }
+
+    /// Takes the work a second of the largest set that pays for the cut at this packet time.
+    pub fn note_payer(&mut self, payer: Option<f64>, time: Time) {
+        if let Some((cut, work)) = self.cut.as_mut().zip(payer) {
+            (cut.heaviest, self.paid_until) = (cut.heaviest.max(work), self.paid_until.max(time));
+        }
+    }
+
+    /// Whether the next batch is to stay out of the journal. A slow `commit` needs a longer queue.
+    pub fn holds_back(&mut self, commits: Duration) -> bool {
+        let rate = self.rate().max(self.cut().map_or(0.0, |it| it.capacity));
+        let holds_back =
+            owe(0.0, self.unsaved.iter(), rate).last > WINDOW_S + commits.as_secs_f64();
+        self.was_held |= holds_back;
+        holds_back
+    }
+
+    /// Whether a cut may be near.
+    pub fn is_under_way(&self) -> bool {
+        self.began.is_some()
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
+    }
+
+    pub fn debt(&self) -> f64 {
+        let (debt, until) = self.cut_debt;
+        let is_felt = self.progress.is_some_and(|(progress, _)| progress < until);
+        let rate = self.rate();
+        (self.debt_s(rate).peak * rate).max(if is_felt { debt } else { 0.0 })
+    }
+
+    pub fn follow(&mut self, now: Duration, outlook: Outlook) {
+        self.able_workers = outlook.able_workers;
+        let (before, at) = *self.progress.get_or_insert((outlook.progress, now));
+        if outlook.progress <= before {
+            return;
+        }
+        let has_excess = self.debt_s(self.floor()).peak > ON_TIME.as_secs_f64();
+        let is_queued = std::mem::take(&mut self.was_held) || outlook.lag >= ON_TIME;
+        let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.largest_debt;
+        self.progress = Some((outlook.progress, now));
+        let save = Save {
+            took_s: (now - at).as_secs_f64(),
+            covered_s: seconds_between(before, outlook.progress),
+            work: take_before(&mut self.unsaved, outlook.progress),
+            is_telling: now - at <= MEASURED_OVER && !outlook.awaits_another,
+        };
+        self.is_catching_up &= outlook.lag >= A_WHILE;
+        self.note_fit(save, outlook.lag < ON_TIME);
+        if before < self.cut_debt.1 {
+            return;
+        }
+        self.saves.push_back(save);
+        self.began.get_or_insert(before);
+        if !(has_excess && is_queued) || is_outweighed {
+            self.settle_saves(self.saves.len());
+            let most_lost_s = if is_outweighed { 0.0 } else { outlook.lag.as_secs_f64() };
+            (self.began, self.lost_s) = (None, self.lost_s.min(most_lost_s));
+        }
+        while self.saves.len() > MOST_STINTS || measure(self.saves.iter().skip(1)).0 >= TRIAL_S {
+            self.settle_saves(1);
+        }
+        if self.is_under_way() {
+            let (rate, lag) = (self.rate(), outlook.lag);
+            let debt_s = self.debt_s(rate).peak;
+            tracing::debug!(?save, rate, self.fitted, debt_s, ?lag, "a save on trial");
+        }
+        if self.has_failed(outlook) {
+            self.begin_cut();
+        }
+    }
+
+    fn note_fit(&mut self, save: Save, is_on_time: bool) {
+        let steady = &mut self.steady;
+        steady.took_s += save.took_s;
+        steady.covered_s += save.covered_s;
+        steady.work += save.work;
+        if steady.took_s >= FITS_OVER_S {
+            let Save { took_s, covered_s, work, .. } = std::mem::take(steady);
+            if is_on_time || covered_s >= took_s {
+                let faded = self.fitted * (-FITS_OVER_S / FITTED_HALVES_IN_S).exp2();
+                self.fitted = faded.max(work / took_s.max(covered_s));
+            }
+        }
+    }
+
+    /// Fixes the debt of so many of the oldest saves at the present rate.
+    fn settle_saves(&mut self, count: usize) {
+        self.lost_s = self.lost_after(count, self.rate());
+        self.saves.drain(..count);
+    }
+
+    fn lost_after(&self, saves: usize, rate: f64) -> f64 {
+        self.saves.iter().take(saves).fold(self.lost_s, |lost, save| {
+            (lost + (save.work / rate).min(save.took_s) - save.covered_s).max(0.0)
+        })
+    }
+
+    fn known_until(&self) -> Time {
+        self.spooled.back().map_or(self.sent_until, |it| it.until)
+    }
+
+    fn floor(&self) -> f64 {
+        self.fitted.max(LEAST_RATE)
+    }
+
+    fn rate(&self) -> f64 {
+        self.floor().max(measure(self.saves.iter()).1)
+    }
+
+    /// While a cut lasts, the spool holds what will not be sent.
+    fn debt_s(&self, rate: f64) -> Owed {
+        let spooled = self.spooled.iter().take_while(|_| self.cut.is_none());
+        owe(self.lost_after(usize::MAX, rate), self.unsaved.iter().chain(spooled), rate)
+    }
+
+    /// The nearer a debt is to its limit, the better the rate must be known.
+    fn has_failed(&self, Outlook { is_urgent, lag, .. }: Outlook) -> bool {
+        let (rate, (measured_s, _)) = (self.rate(), measure(self.saves.iter()));
+        let Owed { peak, last } = self.debt_s(rate);
+        let needed_s = match is_urgent {
+            true => ON_TIME.as_secs_f64(),
+            false => SHORTEST_TRIAL_S,
+        };
+        let is_hopeless = peak > MOST_DEBT_S && measured_s * peak >= TRIAL_S * MOST_DEBT_S;
+        let lost_s = self.lost_after(usize::MAX, rate);
+        // What still waits counts too, once a fault has made alerts that late.
+        let felt_s = owe(lost_s, self.unsaved.iter(), rate).last.max(peak.min(lag.as_secs_f64()));
+        let grown_s = seconds_between(self.began.unwrap_or(Time::MAX), self.known_until());
+        let is_lasting = last >= peak
+            && last > lost_s
+            && LASTING_S.iter().any(|&(after_s, most_s)| grown_s >= after_s && felt_s > most_s);
+        measured_s >= needed_s && (is_hopeless || is_lasting)
+    }
+
+    fn begin_cut(&mut self) {
+        let heaviest = self.cut.map_or(0.0, |it| it.heaviest);
+        self.cut_debt = (self.debt(), self.sent_until);
+        self.cut = Some(Cut {
+            capacity: self.rate(),
+            fitted: self.fitted,
+            able_workers: self.able_workers,
+            heaviest,
+            is_repeated: heaviest > 0.0,
+        });
+        tracing::info!(cut = ?self.cut, debt = self.cut_debt.0, "the cluster cannot manage this source");
+        self.paid_until = self.known_until();
+        self.is_catching_up = true;
+        self.saves.clear();
+        (self.began, self.lost_s) = (None, 0.0);
+    }
+}
+
+/// The seconds of the telling saves, and their rate. The longest one is left out, since it may have waited for a fault.
+fn measure<'a>(saves: impl Iterator<Item = &'a Save> + Clone) -> (f64, f64) {
+    let telling = saves.filter(|it| it.is_telling);
+    let (took_s, work) =
+        telling.clone().fold((0.0, 0.0), |sum, it| (sum.0 + it.took_s, sum.1 + it.work));
+    let longest = telling.max_by(|a, b| a.took_s.total_cmp(&b.took_s)).copied().unwrap_or_default();
+    let rate = |work: f64, took_s: f64| if took_s > 1e-3 { work / took_s } else { 0.0 };
+    let rest_s = took_s - longest.took_s;
+    (rest_s, rate(work, took_s).max(rate(work - longest.work, rest_s)))
+}
+
+/// Seconds of debt: the most at any stint's end, and at the last one's.
+struct Owed {
+    peak: f64,
+    last: f64,
+}
+
+fn owe<'a>(first: f64, stints: impl Iterator<Item = &'a Stint>, rate: f64) -> Owed {
+    stints.fold(Owed { peak: first, last: first }, |Owed { peak, last }, it| {
+        let last = (last + it.work / rate - seconds_between(it.from, it.until)).max(0.0);
+        Owed { peak: peak.max(last), last }
+    })
+}
+
+fn push(stints: &mut VecDeque<Stint>, stint: Stint) {
+    if stints.len() >= MOST_STINTS {
+        let older = Vec::from_iter(stints.drain(..MOST_STINTS / 2));
+        for pair in older.rchunks_exact(2) {
+            let work = pair[0].work + pair[1].work;
+            stints.push_front(Stint { from: pair[0].from, until: pair[1].until, work });
+        }
+    }
+    stints.push_back(stint);
+}
+
+/// Removes the work before this time, and gives it. A slow cluster saves a batch in parts.
+fn take_before(stints: &mut VecDeque<Stint>, time: Time) -> f64 {
+    let mut taken = 0.0;
+    while let Some(stint) = stints.pop_front_if(|it| it.until <= time) {
+        taken += stint.work;
+    }
+    if let Some(stint) = stints.front_mut().filter(|it| it.from < time) {
+        let part = stint.work * (time - stint.from) as f64 / (stint.until - stint.from) as f64;
+        (stint.from, stint.work) = (time, stint.work - part);
+        taken += part;
+    }
+    taken
+}
