@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use seine_model::{Addr, Endpoints, Packet, proto, tcp};
+use seine_model::{Addr, Event, EventData, Packet, proto, tcp};
 use serde::{Deserialize, Serialize};
 
 use super::Group;
@@ -97,12 +97,25 @@ impl Flood {
             && (self.has_ends_of(packet) || self.has_ends_of(&packet.reversed()))
     }
 
-    pub(super) fn touches_flow(&self, ends: &Endpoints) -> bool {
-        self.touches(&Traits {
+    /// Whether it can have taken a packet that the event lacks.
+    pub(super) fn bears_on(&self, event: &Event) -> bool {
+        let ends = &event.endpoints;
+        let from_client = Traits {
             kind: FloodKind::of_whole(ends.proto, 0),
             addresses: [ends.client, ends.server],
             ports: [ends.client_port, ends.server_port],
-        })
+        };
+        // Once the client's SYN has been seen, the roles are sure, and each half of a handshake goes one way.
+        let has_syn = matches!(
+            event.data,
+            EventData::ContactMissed { stray: false, .. } | EventData::AttemptFailed {}
+        );
+        self.touches(&from_client)
+            && match self.kind {
+                FloodKind::Syn if has_syn => self.has_ends_of(&from_client),
+                FloodKind::SynAck if has_syn => self.has_ends_of(&from_client.reversed()),
+                _ => true,
+            }
     }
 
     #[inline]

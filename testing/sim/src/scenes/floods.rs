@@ -299,6 +299,32 @@ fn nor_does_a_flood_cost_a_smaller_burst_on_its_own_tap_any() {
     );
 }
 
+/// The flood's sources are the scanners' targets too.
+#[test]
+fn nor_does_it_hide_the_scans_that_come_from_its_victims() {
+    let probe = |nth: u32, to: u32| {
+        segment([(VICTIM + nth, 40_000), (0x2000_0000 + (to << 23), 2_323)], tcp::SYN, [1, 0], b"")
+    };
+    let bots = each(1.0, 12.0..18.0, |nth| (0..26).map(|to| probe(nth, to)).collect());
+    let on_all_ports: Forgery = |word, _| {
+        let ends = [stranger(word), (VICTIM ^ (word >> 48) as u32, 1_024 | (word >> 20) as u16)];
+        segment(ends, tcp::SYN, [7, 0], b"")
+    };
+    half_busy([[honest(0.0..22.0), flood(on_all_ports, 10_000, 4.0..20.0), bots].concat()]).play(
+        |scene| {
+            let tap = scene.writer(EAST);
+            scene.end(&[tap]);
+            assert!(scene.assert_costs_only_floods(160_000) > 0.5);
+            let record = scene.run.site.record.lock();
+            let is_bot = |subject: &str| subject.starts_with("198.19.0.");
+            assert_eq!(
+                record.alerts.values().filter(|(it, _)| is_bot(&it.alert.subject)).count(),
+                6
+            );
+        },
+    );
+}
+
 #[test]
 fn a_scanner_of_50_000_a_second_that_fits_loses_no_probe() {
     costing::<10>([[honest(0.0..8.0), flood(PROBE, 50_000, 4.0..6.0)].concat()]).play(|scene| {
