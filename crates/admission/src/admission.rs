@@ -73,6 +73,8 @@ pub struct Admission {
     trial: Trial,
     /// The end of the last batch of the census that the trial has heard of.
     counted_until: Time,
+    /// It is a file, and time stands for another source, which may be waiting for this run to return.
+    is_trial_stuck: bool,
     shedder: Shedder,
     sieve: Sieve,
     /// The end of the stretch that a file is refused for lack of memory, and when it was set.
@@ -140,6 +142,9 @@ impl Admission {
         if source.manner != Manner::Live {
             let head = (source.spooled.waited, source.manner.can_hold_back());
             self.follow_saves(now, view, source.outgoing, head);
+            let is_idle = view.clock.saved >= view.clock.horizon && source.outgoing.is_settled();
+            self.is_trial_stuck =
+                (self.is_trial_stuck || is_idle) && self.trial.stalled_for(now.uptime) >= A_WHILE;
         }
     }
 
@@ -166,7 +171,7 @@ impl Admission {
             follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
             quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
         };
-        if self.trial.holds_back(outgoing.commit() * COMMITS_IN_LATENCY) {
+        if !self.is_trial_stuck && self.trial.holds_back(outgoing.commit() * COMMITS_IN_LATENCY) {
             self.shedder.note_hold(now.uptime);
             return true;
         }

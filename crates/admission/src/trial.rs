@@ -141,6 +141,10 @@ impl Trial {
         self.began.is_some()
     }
 
+    pub fn stalled_for(&self, now: Duration) -> Duration {
+        self.progress.map_or(Duration::ZERO, |(_, at)| now - at)
+    }
+
     pub fn is_catching_up(&self) -> bool {
         self.is_catching_up
     }

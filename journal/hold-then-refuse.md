@@ -1,0 +1,53 @@
+# Hold first, and refuse only what the cluster has been seen not to manage
+**Problem.** [The grant](a-grant-that-holds.md) refused a surge from its first batch, by an estimate of a capacity that had never been tried. An idle cluster with 64 taps refused 13,334 of 15,000 probes, and
+named none of 500 bots. Each floor and exception that was added to the estimate moved that line, and none removed it.
+
+A burst is a flood's first second, and frames are applied in order. So no design keeps every burst and also the 2 s at a flood's onset. The brief says "late, never missing", so the onset pays.
+
+## The design
+A frame in the spool can still be refused, and the cluster can be measured while that frame waits. Each source does so by itself, in `admission/src/trial.rs`.
+
+| Step | Rule |
+|---|---|
+| Hold | The journal gets one second more work than the cluster has been seen to save. Work is compared with the packet time that it spans, so traffic that has fitted passes through any stall. |
+| Measure | The rate is the mean of the last 4 s in which the cluster had a queue, less the longest pause. It is never under what has lately been saved on time. |
+| Cut | The debt is the work beyond that rate, with what waits in the spool. Over 15 s of it is hopeless. Less is cut only if it goes on growing. |
+| Choose | The largest sets pay until the rest fits. A wide set, two kinds at once and a single flow all count. |
+| Release | The cut is the source's, and ends 5 s after the last set has paid. A successor inherits it through control. |
+
+Control's `budget.rs` and its 17 constants are gone, and so are the least grant, the grant for one host, and the division among taps. Control now only passes on the largest debt and the size of the pool.
+
+## Options
+| Option | Verdict |
+|---|---|
+| The best rate of half a second, kept for minutes | Dropped on paper. After a stall, 10 s of work are confirmed at once, and the maximum keeps that. Honest frames are also priced differently from a flood's, so a rate of the past misjudges the next mix. |
+| Only what is proved: the work since a batch was sent, over the time until it was saved | Dropped on paper. It is low by the queue, which is a fifth after 4 s, and that is all the margin between 5 and 6 s. |
+| **The mean of this queue's saves, less the longest pause** | Chosen. A crash is one long pause. |
+| Cut at 6 s of debt, counting the spool | Built first. It refused the burst of `a_burst_of_new_flows_…`, which has 12 s of debt and which 0.6.0 and 0.7.0 both kept. |
+| **Cut when the journal has had 6 s, or the spool shows 15** | Chosen. What waits in the spool delays nobody once it is refused, so the decision can wait for the last moment. A burst that has ended by then stays whole. |
+| Each source judges with no word of the others | Dropped on paper. One tap's flood slows all taps alike, so a small burst on another has as many seconds of debt. Debts are therefore compared in work. |
+| A sample of the flood from the cut on | Built first. After a tap had been cut off for 6 s, alerts were still 4.2 s late 17 s later. The sample now waits until they are on time. |
+| Blame any set once there is a cut | Built first. It would let a lone scanner pay for the noise in its count, so a set must have a quarter of the flood's work, or half of the rate. |
+| Hold a file back however long nothing is saved | Built first. `shedding-run-with-more-hangs-on-small-disks.py` hung, since the source that held time waited for that run. A file now goes on after a second beside an idle cluster. |
+| Raise the rate of a cut by the short waits that follow it | Dropped on paper. A flood on one shard would seem to fit, and have a new onset every 15 s. Only a larger pool raises it. |
+
+## Figures
+Single runs on four cores of a machine at a load of 70 to 700, so they show the kind of change. The new build has the optimised development profile, and the old one is the release of a2156509.
+
+| Load | The grant | The trial |
+|---|---|---|
+| Three bursts of 15,000 probes, 64 taps | 256 of 1,500 bots missed | None refused or missed |
+| `seine bench`, 550 kpps and 1M SYNs in one second | 996,421 refused, slowest alert 0.5 s | None refused, 1.8 s |
+| Two kinds of flood at a /10, one core | 59 to 74 of 160 scanners missed, 11 to 47 s | None missed, 5.4 s, and 0.3 s later on |
+| 400,000 queries a second from one socket | 12 to 33 of 150 missed, 12 s | None missed, 5.2 s, and 0.3 s later on |
+| A wide flood, and a reload of the ingress | 17 to 27 s | 4.6 s at the onset, 2.2 s at the reload |
+
+The grant's figures are those of the tester and the review that found these bugs.
+
+## What it costs, and what is left
+- **The onset.** Alerts take 3 to 8 s there, where they took about 1. The nine scenes that ask for 1 s are expected to fail, as `known_issue_alerts_wait_at_the_onset_of`. So are the flood models in `testing/scale`, which were not run again.
+- Nothing of a rate is kept once its cut has ended, so each new flood has an onset. Pulses that each end within 5 s keep alerts late, and lose nothing.
+- A file with `--shed` cannot see what is to come, so a large flood's onset takes it up to 14 s.
+- While a flood is refused, a burst on its tap gets no patience if it is of the flood's size there. It cannot be told from a flood that moves.
+- A flood that is under a tenth too much passes for what has fitted. It is refused only once the source has lost 8 s.
+- Work is still priced by new flows and kept bytes. A flood that is dear for other reasons, such as an alert for each packet, shows little debt, and is left to the same rule.
