@@ -70,6 +70,7 @@ pub struct Trial {
     sent_until: Time,
     progress: Option<(Time, Duration)>,
     was_held: bool,
+    has_new_batch: bool,
     /// The most work a second that has lately been saved on time, and the saves that are to show the next.
     fitted: f64,
     steady: Save,
@@ -106,6 +107,7 @@ impl Trial {
 
     pub fn note_spooled(&mut self, times: Range<Time>, work: f64) {
         if times.end > self.sent_until {
+            self.has_new_batch = true;
             push(&mut self.spooled, Stint { from: times.start, until: times.end, work });
         }
     }
@@ -159,18 +161,27 @@ impl Trial {
     pub fn follow(&mut self, now: Duration, outlook: Outlook) {
         self.able_workers = outlook.able_workers;
         let (before, at) = *self.progress.get_or_insert((outlook.progress, now));
-        if outlook.progress <= before {
-            return;
+        let has_saved = outlook.progress > before;
+        if has_saved {
+            self.note_save((before, now - at), outlook);
+            self.progress = Some((outlook.progress, now));
         }
+        // A finding that waited for a stall's end would let another window of the flood in.
+        let has_news = std::mem::take(&mut self.has_new_batch) || has_saved;
+        if has_news && self.is_under_way() && self.has_failed(outlook) {
+            self.begin_cut();
+        }
+    }
+
+    fn note_save(&mut self, (before, took): (Time, Duration), outlook: Outlook) {
         let has_excess = self.debt_s(self.floor()).peak > ON_TIME.as_secs_f64();
         let is_queued = std::mem::take(&mut self.was_held) || outlook.lag >= ON_TIME;
         let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.largest_debt;
-        self.progress = Some((outlook.progress, now));
         let save = Save {
-            took_s: (now - at).as_secs_f64(),
+            took_s: took.as_secs_f64(),
             covered_s: seconds_between(before, outlook.progress),
             work: take_before(&mut self.unsaved, outlook.progress),
-            is_telling: now - at <= MEASURED_OVER && !outlook.awaits_another,
+            is_telling: took <= MEASURED_OVER && !outlook.awaits_another,
         };
         self.is_catching_up &= outlook.lag >= A_WHILE;
         self.note_fit(save, outlook.lag < ON_TIME);
@@ -191,9 +202,6 @@ impl Trial {
             let (rate, lag) = (self.rate(), outlook.lag);
             let debt_s = self.debt_s(rate).peak;
             tracing::debug!(?save, rate, self.fitted, debt_s, ?lag, "a save on trial");
-        }
-        if self.has_failed(outlook) {
-            self.begin_cut();
         }
     }
 
