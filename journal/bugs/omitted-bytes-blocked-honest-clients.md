@@ -10,6 +10,7 @@ Each reader guessed whether a login was at stake, and all six cases were wrong g
 **Fix.** No guess can be good enough to block on, so the rules no longer rest on it.
 - `tcp_evasion` does not count `omitted`.
 - The hidden form of `guess_succeeded` needs a client that the server has let in nowhere within the window. It is always `spoofable`, so it blocks nobody. An anomaly that anybody can forge, such as that of spliced fragments, does not raise it.
+- The anomaly is itself `spoofable` once the connection has had a gap, and for a hole where a message of HTTP should start. A replay of real captures with a tenth of their frames lost had shown that a guesser who never got in still had the hidden alert.
 
 To excuse the six cases one by one was rejected: the seventh would have blocked somebody too.
 

@@ -19,7 +19,7 @@ use std::ops::Range;
 use seine_model::{
     Birthmark, Body, Checksum, Numbers, Packet, Route, TcpHeader, Tunnel, Window, proto, tcp,
 };
-use seine_protocols::{FILLER, Shipment};
+use seine_protocols::{FILLER, Shipment, stand_in};
 
 use crate::format::{Fields, VERSION};
 use crate::spill::{Pen, Spill};
@@ -46,8 +46,6 @@ mod bit {
 }
 
 const MAX_PERIOD_BYTES: usize = 32;
-
-static ALL_FILLER: [u8; 1 << 14] = [FILLER; 1 << 14];
 
 /// All of a body but its pieces.
 #[inline(always)]
@@ -279,7 +277,7 @@ pub(crate) fn read(
     body.len = fields.varint()?;
     let shape = fields.varint()?;
     let captured = if shape & 1 == 1 { fields.varint()? } else { body.len };
-    body.payload = ALL_FILLER.get(..captured as usize).unwrap_or_default();
+    body.payload = stand_in(captured as usize);
     let is_bare = (captured, shape) == (0, BARE);
     if is_bare || has_header(protocol, is_fragment, body.len) && version > 1 {
         read_header(fields, flags, body)?;
@@ -320,8 +318,8 @@ impl StoredPayload {
         scratch: &'a mut Vec<u8>,
     ) -> &'a [u8] {
         let captured = self.captured as usize;
-        if self.pieces == 0 && captured <= ALL_FILLER.len() {
-            return &ALL_FILLER[..captured];
+        if self.pieces == 0 && stand_in(captured).len() == captured {
+            return stand_in(captured);
         }
         self.assembled(slice, (usize::MAX, hides_hosts), scratch)
     }

@@ -196,8 +196,11 @@ impl Desk {
         fill_in!(with_data, proto: proto::TCP,);
         if drafter.has_gauges {
             for place in headers.plain {
-                all[place]
-                    .set_gauge(spill, |out| put_gauge(&headers.packet(place, &frames[place]), out));
+                // An Initial of QUIC may have got one with its body.
+                if all[place].gauge_bytes == 0 {
+                    let packet = &headers.packet(place, &frames[place]);
+                    all[place].set_gauge(spill, |out| put_gauge(packet, out));
+                }
             }
         }
         Places::all(frames.len()) - headers.plain

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 
 use seine_decode::Defragmenter;
 use seine_model::{Bodies, Body, Burst, Event, Narrow, Packet, SECOND, Stamp, Time, Wide};
-use seine_protocols::{PasswordKey, Thinner};
+use seine_protocols::{PasswordKey, Thinned, Thinner};
 
 use crate::family::{Family, FlowReaper, Record};
 use crate::history::History;
@@ -30,6 +30,7 @@ struct Scratch {
     plan: Plan,
     payload: Vec<u8>,
     thinner: Thinner,
+    room: RefCell<(Thinner, Vec<u8>)>,
     /// For callers that have none.
     burst: Burst,
 }
@@ -213,15 +214,16 @@ impl Flows {
     fn take(
         &mut self,
         config: &Config,
-        Scratch { plan, payload, thinner, .. }: &mut Scratch,
+        Scratch { plan, payload, thinner, room, .. }: &mut Scratch,
         (burst, bodies): (&mut Burst, &dyn Bodies),
         span: (Time, Time),
         emit: &mut dyn FnMut(&Event),
     ) {
+        let bodies = &Thinned { bodies, readers: config.readers(), room };
         let mut datagrams = Vec::new();
         if !burst.fragments.is_empty() {
-            let (fragments, room) = ((&mut self.fragments, config), (&mut *payload, &mut *thinner));
-            datagrams = fragments::reassemble(fragments, (burst, bodies), &mut self.counts, room);
+            let (fragments, counts) = ((&mut self.fragments, config), &mut self.counts);
+            datagrams = fragments::reassemble(fragments, (burst, bodies), counts, payload);
         }
         plan.find(self, burst);
         plan.pick(self, config, burst, span);

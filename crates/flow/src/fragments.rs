@@ -2,7 +2,6 @@
 
 use seine_decode::{Datagram, Defragmenter};
 use seine_model::{Bodies, Burst, Packet, Route, mark};
-use seine_protocols::Thinner;
 
 use crate::key::{Ends, Side};
 use crate::{Config, Counts};
@@ -16,7 +15,7 @@ pub fn reassemble(
     (fragments, config): (&mut Defragmenter, &Config),
     (burst, bodies): (&mut Burst, &dyn Bodies),
     counts: &mut Counts,
-    (scratch, thinner): (&mut Vec<u8>, &mut Thinner),
+    scratch: &mut Vec<u8>,
 ) -> Vec<(Datagram, Route)> {
     let mut datagrams = Vec::new();
     let mut parts = std::mem::take(&mut burst.fragments);
@@ -27,7 +26,6 @@ pub fn reassemble(
             .endpoints(Side::high_if(arrival.has(mark::FROM_HIGH)));
         let mut packet = Packet { fragment: Some(fragment), ..arrival.sketch(&ends, bodies) };
         bodies.complete(&arrival, &mut packet, scratch);
-        thinner.thin(config.readers(), &mut packet);
         burst.arrivals[at as usize].marks = 0;
         burst.series[arrival.series as usize].marks = 0;
         let Some(datagram) = fragments.push_keeping(&packet, config.limits.fragments) else {

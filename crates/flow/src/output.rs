@@ -48,7 +48,9 @@ impl Output<'_> {
         if let Some(spoofable) = data.spoofable() {
             // A verdict needs its request, or a handshake.
             let has_handshake = proof == Proof::Inherited || has_shaken_hands(flow);
-            is_unasked = std::mem::replace(spoofable, !has_handshake || proof == Proof::Void);
+            // Without its request it is the server's word, which proves nothing against a client.
+            is_unasked = *spoofable;
+            *spoofable |= !has_handshake || proof == Proof::Void;
             if is_unasked && !has_handshake && !has_only_replies(flow) {
                 return false;
             }
@@ -56,7 +58,7 @@ impl Output<'_> {
         } else if let EventData::OverlapConflict { spoofable }
         | EventData::StreamAnomaly { spoofable, .. } = &mut data
         {
-            *spoofable = proof == Proof::Void;
+            *spoofable |= proof == Proof::Void;
         }
         if self.config.wants(data.kind()) {
             let (moment, endpoints) = (self.moment, self.key.endpoints(client));

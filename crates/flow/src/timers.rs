@@ -35,6 +35,8 @@ pub enum Purpose {
     Handshake,
     /// Reports the next of [`Timers::wrappers`], unless its try has come to something.
     Wrapper,
+    /// Stops the client's segment at this position waiting for a server that has still shown nothing. A `Hole` follows.
+    Unheard(u32),
 }
 
 impl Purpose {
@@ -46,7 +48,12 @@ impl Purpose {
     pub fn is_of_stream(self) -> bool {
         matches!(
             self,
-            Self::Hole(_) | Self::Silence(_) | Self::Rest(_) | Self::Copies | Self::Handshake
+            Self::Hole(_)
+                | Self::Silence(_)
+                | Self::Rest(_)
+                | Self::Copies
+                | Self::Handshake
+                | Self::Unheard(_)
         )
     }
 }

@@ -31,6 +31,8 @@ pub struct Needs {
     /// Whether the records of flows go to a history.
     pub history: bool,
     pub limits: Limits,
+    /// Whether every payload byte is read and no rule becomes machine code, to show what those shortcuts change.
+    pub is_oracle: bool,
 }
 
 impl Needs {

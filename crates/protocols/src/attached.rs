@@ -160,7 +160,9 @@ impl Attached {
             // Only their count pairs its commands with their replies.
             true => had_stake || self.reader.get().has_stake(true),
             false => {
+                // A verdict that nothing waits for is of a request that the tap has lost, if none can have been omitted.
                 !from_client
+                    && (waited > 0 || context.is_blind_to_client || self.left[1] == 0)
                     && service.shows_verdict(read)
                     && self.reader.get().unanswered() >= waited
             }

@@ -47,9 +47,25 @@ pub(crate) enum Progress {
     Started,
     /// A reader has needed omitted bytes of it, and no anomaly has said so yet.
     Blind,
+    /// The tap has lost some of it, which may be why its readers are out of step.
+    Lossy,
+    LossyAndBlind,
 }
 
 impl Progress {
+    fn started(is_blind: bool, is_lossy: bool) -> Self {
+        [[Self::Started, Self::Blind], [Self::Lossy, Self::LossyAndBlind]][usize::from(is_lossy)]
+            [usize::from(is_blind)]
+    }
+
+    fn is_blind(self) -> bool {
+        matches!(self, Self::Blind | Self::LossyAndBlind)
+    }
+
+    fn is_lossy(self) -> bool {
+        self >= Self::Lossy
+    }
+
     pub fn has_started(self) -> bool {
         self > Self::Silent
     }
@@ -139,7 +155,7 @@ impl Conversation {
         }
         if starts_segment && !self.awaits_start(from_client) && self.skips(from_client) == 0 {
             let segment = Segment { bytes, from_client, is_start: !self.has_started(from_client) };
-            for (service, answer) in readers.probe(self.server_port, segment) {
+            for (service, answer) in readers.probe(self.claiming_port(readers), segment) {
                 if let Probe::Yes(depth) = answer {
                     self.hand_over(service, from_client, depth, true);
                 }
@@ -149,11 +165,14 @@ impl Conversation {
             self.seek_login(readers, bytes);
         }
         let (port, mut outcome) = (self.server_port, Outcome::Read);
-        let is_blind = self.progress.contains(&Progress::Blind);
-        let (context, is_claimed) = (Context { is_blind, ..context }, self.is_claimed());
+        let is_blind = self.progress.iter().any(|it| it.is_blind());
+        let is_blind_to_client = self.progress[1].is_blind();
+        let (context, is_claimed) =
+            (Context { is_blind, is_blind_to_client, ..context }, self.is_claimed());
         self.readers.retain_mut(|attached| {
             let service = attached.reader.service();
             if matches!(service.reads(from_client), Reads::All)
+                && readers.thins()
                 && attached.left[side] > 0
                 && !attached.reader.get().reads_sizes()
                 && (is_blind
@@ -180,6 +199,14 @@ impl Conversation {
         self.note(from_client, outcome, context.is_proven, emit);
     }
 
+    /// Its port's protocol has the first claim to the words that others share, until another has been recognised.
+    #[inline]
+    fn claiming_port(&self, readers: &Readers) -> u16 {
+        let own = readers.on_port(self.server_port);
+        let has_rival = self.readers.iter().any(|it| !own.has(it.reader.service()));
+        if has_rival { 0 } else { self.server_port }
+    }
+
     /// Whether some protocol is known by both directions.
     #[inline]
     fn is_claimed(&self) -> bool {
@@ -190,11 +217,13 @@ impl Conversation {
     #[inline]
     fn note(&mut self, from_client: bool, outcome: Outcome, is_proven: bool, emit: Emit) {
         let own = &mut self.progress[usize::from(from_client)];
-        *own =
-            (*own).max(if outcome > Outcome::Read { Progress::Blind } else { Progress::Started });
-        if outcome == Outcome::Suspect && is_proven {
-            self.progress = self.progress.map(|it| it.min(Progress::Started));
-            emit(Finding::hidden_login());
+        *own = Progress::started(own.is_blind() || outcome > Outcome::Read, own.is_lossy());
+        if outcome >= Outcome::Lost && is_proven {
+            let is_lost = outcome == Outcome::Lost || self.progress.iter().any(|it| it.is_lossy());
+            for progress in self.progress.iter_mut().filter(|it| it.is_blind()) {
+                *progress = Progress::started(false, progress.is_lossy());
+            }
+            emit(if is_lost { Finding::lost_login() } else { Finding::hidden_login() });
         }
     }
 
@@ -233,14 +262,15 @@ impl Conversation {
         for (place, &byte) in start.iter_mut().zip(before.iter().chain(bytes).skip(padding)) {
             (*place, len) = (byte, len + 1);
         }
-        if !before.is_empty() && omitted_parts(&start[..len], MIN_OMITTED_BYTES).next().is_some() {
+        let has_filler = || omitted_parts(&start[..len], MIN_OMITTED_BYTES).next().is_some();
+        if !before.is_empty() && readers.thins() && has_filler() {
             self.progress[usize::from(from_client)] = Progress::Blind;
         }
         let is_at_limit = len == PROBE_BYTES || padding + len >= Probe::DIALOGUE_BYTES as usize;
         let segment = Segment { bytes: &start[..len], from_client, is_start: true };
         let is_unread = self.readers.iter().all(|each| each.left[usize::from(from_client)] == 0);
         let (mut wants_more, at_limit) = (false, if is_unread { Probe::YES } else { Probe::No });
-        for (service, answer) in readers.probe(self.server_port, segment) {
+        for (service, answer) in readers.probe(self.claiming_port(readers), segment) {
             let answer = if answer == Probe::More && is_at_limit {
                 limited(service, from_client, at_limit)
             } else {
@@ -389,7 +419,7 @@ impl Conversation {
         }
         let (is_midway, mut is_known) = (!self.awaits_start(from_client), false);
         let segment = Segment { bytes, from_client, is_start: !self.has_started(from_client) };
-        for (service, answer) in readers.probe(self.server_port, segment) {
+        for (service, answer) in readers.probe(self.claiming_port(readers), segment) {
             if let (Probe::Yes(depth), true) = (answer, service.is_dialogue()) {
                 self.hand_over(service, from_client, depth, is_midway);
                 is_known = true;
@@ -518,6 +548,10 @@ impl Conversation {
             attached.leave_if_deep(from_client);
             Outcome::Read
         });
+        let own = &mut self.progress[usize::from(from_client)];
+        if len > 0 {
+            *own = Progress::started(own.is_blind(), true);
+        }
     }
 
     /// Passes over `len` bytes that never came. Where ports [omit segments](Context::omits_segments), they may be bulk.

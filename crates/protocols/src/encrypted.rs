@@ -333,8 +333,9 @@ impl Encrypted {
         // The close may be forged, so without an event the session is still followed.
         let mut whole = self.clone();
         whole.end_exchange(limits);
+        let is_notice = |bytes| self.handshake.text(bytes) == CLOSE_NOTIFY_BYTES;
         let client_spoke_last =
-            self.reply == 0 && self.handshake.text(self.request) != CLOSE_NOTIFY_BYTES;
+            (self.reply == 0 || is_notice(self.reply)) && !is_notice(self.request);
         let is_refused =
             !matches!(whole.progress.stage, Stage::Opening | Stage::Done | Stage::LoggedIn);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {

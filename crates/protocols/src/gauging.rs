@@ -32,6 +32,19 @@ pub fn put_gauge(packet: &Packet, out: &mut Vec<u8>) {
     }
 }
 
+/// The same for an Initial that thinning has opened.
+#[inline(never)]
+pub fn put_gauge_of_initial(packet: &Packet, excerpt: &[u8], out: &mut Vec<u8>) {
+    Gauge::put(packet, of_excerpt(excerpt), out)
+}
+
+fn of_excerpt(bytes: &[u8]) -> Option<Note<'_>> {
+    match Excerpt::read(bytes)? {
+        it if it.is_part() => Some(Note::QuicPart(bytes)),
+        it => Some(Note::TlsName(it.name)),
+    }
+}
+
 #[inline(never)]
 fn put_noted(packet: &Packet, out: &mut Vec<u8>) {
     let (payload, ports) = (packet.payload, [packet.src_port, packet.dst_port]);
@@ -52,11 +65,8 @@ fn put_noted(packet: &Packet, out: &mut Vec<u8>) {
                 .or_else(|| of_segment(packet))
         }
         (None, proto::UDP) => {
-            excerpt = quic::is_initial(ports, payload).then(|| quic::excerpt(payload)).flatten();
-            excerpt.as_deref().and_then(|bytes| match Excerpt::read(bytes)? {
-                it if it.is_part() => Some(Note::QuicPart(bytes)),
-                it => Some(Note::TlsName(it.name)),
-            })
+            excerpt = quic::is_initial(ports, payload).then(|| quic::Opening::brief(payload));
+            excerpt.as_ref().and_then(|it| of_excerpt(&it.excerpt))
         }
         _ => of_segment(packet),
     };

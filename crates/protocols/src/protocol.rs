@@ -154,6 +154,8 @@ pub struct Context {
     pub is_client_on_tls_port: bool,
     /// Whether a reader has needed omitted bytes, with no anomaly so far. The conversation sets it.
     pub is_blind: bool,
+    /// Whether some of those were the client's.
+    pub is_blind_to_client: bool,
     /// What the rules handle. The conversation sets that too.
     pub wanted: EventSet,
 }
@@ -174,7 +176,9 @@ pub(crate) enum Outcome {
     Read,
     /// The reader has needed omitted bytes.
     Blind,
-    /// Those may have changed a verdict.
+    /// It has needed bytes that the tap has most likely lost, and that may have changed a verdict.
+    Lost,
+    /// Omitted ones may have changed a verdict.
     Suspect,
 }
 
@@ -410,10 +414,17 @@ impl<'a> Finding<'a> {
         Self { data, from_client: false }
     }
 
-    /// Bytes that thinning has omitted hide a login, or its verdict.
+    /// Bytes that are not read may hide a login, its verdict or a name.
     pub fn hidden_login() -> Self {
         let data =
             EventData::StreamAnomaly { kind: b"omitted", from_client: true, spoofable: false };
+        Self { data, from_client: true }
+    }
+
+    /// The same of bytes that are missing by no act of the client's, as far as anybody can tell.
+    pub(crate) fn lost_login() -> Self {
+        let data =
+            EventData::StreamAnomaly { kind: b"omitted", from_client: true, spoofable: true };
         Self { data, from_client: true }
     }
 
@@ -432,7 +443,7 @@ impl<'a> Finding<'a> {
     }
 
     /// Marks a verdict whose request was not seen. Anyone could forge it, so the flow passes it on
-    /// only where the handshake is proved.
+    /// only where the handshake is proved. It is the server's word alone, so it stays `spoofable`.
     pub(crate) fn unasked_if(mut self, is_unasked: bool) -> Self {
         if let Some(spoofable) = self.data.spoofable() {
             *spoofable = is_unasked;

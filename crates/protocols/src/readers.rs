@@ -29,6 +29,7 @@ pub struct Readers {
     wanted: EventSet,
     /// Both directions of each protocol that can find a wanted event.
     services: Sides,
+    thins: bool,
     reads_tcp: bool,
     searches_streams: bool,
     prefilter: Box<Prefilter>,
@@ -110,6 +111,7 @@ impl Readers {
         Self {
             wanted,
             services,
+            thins: !needs.is_oracle,
             reads_tcp: !(services & Sides::ALL).is_empty()
                 || searches_streams
                 || wanted.has(EventKind::SynMarked),
@@ -160,6 +162,12 @@ impl Readers {
     #[inline(always)]
     pub(crate) fn searches_streams(&self) -> bool {
         self.searches_streams
+    }
+
+    /// It is false only for [the oracle](Needs::is_oracle), to which no byte is filler.
+    #[inline(always)]
+    pub fn thins(&self) -> bool {
+        self.thins
     }
 
     #[inline(always)]
@@ -219,7 +227,7 @@ impl Readers {
     pub fn part_of_reassembled<'a>(&self, packet: Packet<'a>) -> Packet<'a> {
         let head =
             packet.payload.get(..DATAGRAM_HEAD_BYTES).map(|payload| Packet { payload, ..packet });
-        head.filter(|head| head.proto == proto::UDP && !self.reads_beyond_head(head))
+        head.filter(|head| head.proto == proto::UDP && self.thins && !self.reads_beyond_head(head))
             .unwrap_or(packet)
     }
 

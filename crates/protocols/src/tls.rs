@@ -211,6 +211,12 @@ pub(crate) fn may_be_of_hello(segment: &[u8]) -> bool {
     })
 }
 
+/// Whether it has the header of such a record, or ends in one.
+pub(crate) fn has_handshake_record(segment: &[u8]) -> bool {
+    has_window(segment, |[a, b, c]| (a == HANDSHAKE_RECORD) & (b == 3) & (c <= 4))
+        || segment.ends_with(&[HANDSHAKE_RECORD, 3])
+}
+
 /// Whether a segment starts with the hello of a client, or else of a server.
 #[inline(always)]
 pub(crate) fn starts_hello(segment: &[u8]) -> Option<bool> {
@@ -370,6 +376,8 @@ impl Protocol for Tls {
                 matches!(self.field, Field::ExtensionTypeAndLength | Field::End | Field::Sought);
             *self = Self {
                 skip: self.rest_in_record().filter(|_| is_sound).unwrap_or(0),
+                // The header of the next record may part the name.
+                record_left: self.record_left.checked_sub(len).unwrap_or(u64::MAX),
                 ..Self::lost()
             };
             self.count_down(len, emit);

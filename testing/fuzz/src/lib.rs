@@ -1,5 +1,7 @@
 //! Fuzz targets for the parsers that Seine has of its own. No input may make one panic.
 
+#[cfg(test)]
+mod mutants;
 mod parts;
 mod pipeline;
 mod targets;

@@ -19,11 +19,19 @@ pub struct Initial {
     pub id: Vec<u8>,
     pub token: Vec<u8>,
     pub number: u16,
+    /// The higher bytes of that, which no header shows.
+    pub unsent_number: u32,
 }
 
 impl Initial {
     pub fn new(id: u64) -> Self {
-        Self { version: VERSION_1, id: id.to_be_bytes().into(), token: Vec::new(), number: 0 }
+        Self {
+            version: VERSION_1,
+            id: id.to_be_bytes().into(),
+            token: Vec::new(),
+            number: 0,
+            unsent_number: 0,
+        }
     }
 
     /// One packet, padded to fill a datagram.
@@ -49,7 +57,8 @@ impl Initial {
             expand(sign(&Key::new(HMAC_SHA256, &salt), &self.id).as_ref(), "client in", 32);
         let [key, mut nonce, mask_key] = [("key", 16), ("iv", 12), ("hp", 16)]
             .map(|(label, len)| expand(&secret, &format!("{prefix} {label}"), len));
-        nonce[10..].iter_mut().zip(self.number.to_be_bytes()).for_each(|(byte, it)| *byte ^= it);
+        let number = u64::from(self.unsent_number) << 16 | u64::from(self.number);
+        nonce[4..].iter_mut().zip(number.to_be_bytes()).for_each(|(byte, it)| *byte ^= it);
         let (mut header, mut sealed) = (self.header(frames.len()), frames.to_vec());
         let nonce = Nonce::try_assume_unique_for_key(&nonce).expect("it has 12 bytes");
         LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("it has 16 bytes"))

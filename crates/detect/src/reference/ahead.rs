@@ -28,7 +28,7 @@ struct Kinds {
 pub(super) struct Ahead {
     rank: u16,
     sieve: Sieve,
-    /// The one that meets every packet, unless the rules change.
+    /// The one that meets every packet, unless the rules change or it is the oracle.
     detector: Option<Arc<Detector>>,
     /// Room for a packet's gauge, if any rules want records.
     gauge: Option<Vec<u8>>,
@@ -51,7 +51,8 @@ struct Decoded {
 
 impl Ahead {
     pub fn new(rank: u16, schedule: &[(Time, Arc<Detector>)]) -> Self {
-        let detector = (schedule.len() == 1).then(|| schedule[0].1.clone());
+        let may_sift = schedule.len() == 1 && !schedule[0].1.needs().is_oracle;
+        let detector = may_sift.then(|| schedule[0].1.clone());
         let (burst, taken, decoded, used, others, copies) = Default::default();
         let gauge = schedule.iter().any(|(_, it)| it.needs().records()).then(Vec::new);
         let sieve = Sieve::default();

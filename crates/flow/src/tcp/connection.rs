@@ -110,6 +110,11 @@ impl Wait {
         Self { purpose: Purpose::Hole(seq), delay: limits.hole }
     }
 
+    /// For any sign of the server. No verdict can come from one that no tap shows, but a name needs none.
+    pub(super) fn for_server(seq: u32, limits: &Limits) -> Self {
+        Self { purpose: Purpose::Unheard(seq), ..Self::brief(seq, limits) }
+    }
+
     /// For an answer, or a slower tap.
     pub(super) fn brief(seq: u32, limits: &Limits) -> Self {
         Self { purpose: Purpose::Hole(seq), delay: limits.attempt.min(limits.hole) }
@@ -238,6 +243,7 @@ impl Connection {
             if header.urgent.is_some()
                 && appraisal.is_proven
                 && packet.urgent() == 0
+                && reading.config.readers().thins()
                 && packet.payload.contains(&FILLER)
             {
                 (reading.found)(Finding::hidden_login(), false);
@@ -284,7 +290,12 @@ impl Connection {
             Some(reason) => {
                 let is_brief = self.waits_briefly(&header, reason, bytes, reading);
                 self.held.push(Held { header, reason, captured: bytes.into() });
-                Some(if is_brief { Wait::brief } else { Wait::long }(header.seq, limits))
+                let is_unheard = header.from_client && self.next_seq(false).is_none();
+                Some(match (is_brief, is_unheard) {
+                    (true, _) => Wait::brief(header.seq, limits),
+                    (false, true) => Wait::for_server(header.seq, limits),
+                    (false, false) => Wait::long(header.seq, limits),
+                })
             }
             None => self.read((&header, false), bytes, reading).map(|seq| Wait::long(seq, limits)),
         };

@@ -1,7 +1,7 @@
 //! Joins a flow to its connection, which it has only while something may read it.
 
 use seine_model::{Event, Numbers, Packet, SKEW, Time, Tunnel, tcp};
-use seine_protocols::{Finding, Readers, ReversedSearch, is_download, omits_segments};
+use seine_protocols::{Finding, Readers, ReversedSearch, is_download};
 
 use super::audience::Audience;
 use super::connection::Reading;
@@ -13,6 +13,8 @@ use crate::flow::{Flow, bit, is_within_skew, of};
 use crate::key::{Ends, Side};
 use crate::output::{Output, Proof};
 use crate::timers::Purpose;
+
+const HOARD_STEP_BYTES: u32 = 128;
 
 impl Connections {
     /// Takes a SYN, a FIN or a RST with no data, if it needs no whole connection. Says whether it stands.
@@ -302,6 +304,13 @@ impl Connections {
                     .or_else(|| connection.await_rest())
             },
         )?;
+        // To count takes time, so that is done once in so many bytes.
+        if packet.seq % HOARD_STEP_BYTES + packet.len >= HOARD_STEP_BYTES
+            && self.is_server_unheard(flow, sender)
+            && self.get(flow).is_some_and(Connection::has_large_readers)
+        {
+            self.later_waits.push((sender, Wait::for_server(packet.seq, &output.config.limits)));
+        }
         let is_kept_from_now = !was_kept && self.get(flow).is_some_and(is_kept);
         wait.or(is_kept_from_now.then_some(Wait { purpose: Purpose::Copies, delay: LATEST_TWIN }))
     }
@@ -432,6 +441,29 @@ impl Connections {
             connection.rest_at_close(reading);
             connection.await_rest()
         })?
+    }
+
+    /// Takes the timer of [`Wait::for_server`], and gives the rest of the long wait.
+    pub fn give_up_on_server(
+        &mut self,
+        flow: &mut Flow,
+        seq: u32,
+        sender: Side,
+        counts: &mut Counts,
+        output: &mut Output,
+    ) -> Option<Wait> {
+        let is_unheard = self.is_server_unheard(flow, sender);
+        self.read(flow, sender, counts, output, |connection, from_client, reading| {
+            if connection.next_seq(!from_client).is_none() {
+                connection.release_at(from_client, seq, reading);
+            }
+            if is_unheard && connection.has_large_readers() {
+                connection.audience.conversation.drop_dialogues();
+            }
+            let [long, had] =
+                [Wait::long, Wait::for_server].map(|it| it(seq, &reading.config.limits));
+            Wait { delay: (long.delay - had.delay).max(reading.config.longest_burst()), ..long }
+        })
     }
 
     /// Takes the timer that was set when the server was at `seq`.
@@ -580,7 +612,7 @@ impl Connections {
             // A server that replies has had the client's acknowledgement.
             context.omits_segments = connection.is_established()
                 && flow.has(of(client, bit::SENT))
-                && omits_segments(key.ports())
+                && config.readers().omits_segments(key.ports())
                 && !connection.audience.is_searched(config.readers());
             context.is_client_on_tls_port = context.omits_segments && {
                 let ends = key.endpoints(client);
@@ -615,6 +647,14 @@ impl Connections {
         !flow.has(of(!sender, bit::SENT) | bit::BEGAN_WITH_SYN_ACK)
             && !has_port(flow, output.key, output.config.readers())
             && !self.is_inherited(flow)
+    }
+
+    /// Whether the sender is a client whose server has not sent even an acknowledgement. Anyone can forge such a
+    /// client's commands, and they take several times their size. So on any port, many do not wait for long.
+    #[inline]
+    fn is_server_unheard(&self, flow: &Flow, sender: Side) -> bool {
+        !flow.has(of(!sender, bit::SENT))
+            && self.get(flow).is_some_and(|it| it.client == sender && !it.is_established())
     }
 }
 

@@ -360,14 +360,19 @@ impl Connection {
         }
     }
 
-    /// Stops waiting for whatever the bytes at `seq` wait for.
-    pub(super) fn give_up(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
+    /// Reads the held segment at `seq`, as far as no hole lies before it.
+    pub(super) fn release_at(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
         // Those that are held before it are no hole.
         let next_seq = self.stream(from_client).next_seq();
         let is_before =
             |held: &Header| distance(next_seq, held.end()) > 0 && distance(held.seq, seq) > 0;
         self.stop_waiting(from_client, |held| held.seq == seq || is_before(held), reading);
         self.catch_up(reading);
+    }
+
+    /// Stops waiting for whatever the bytes at `seq` wait for.
+    pub(super) fn give_up(&mut self, from_client: bool, seq: u32, reading: &mut Reading) {
+        self.release_at(from_client, seq, reading);
         // The gap would drop a login whose verdict may be held.
         while from_client
             && (1..self.stream(true).waiting_to()).contains(&self.stream(true).ahead(seq))

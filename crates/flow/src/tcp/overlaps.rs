@@ -65,7 +65,8 @@ impl Connection {
         let &Header { from_client, seq, len, time, credit, .. } = header;
         let is_searched = self.audience.is_searched(reading.config.readers());
         (from_client || is_searched).then_some(())?;
-        let is_whole = is_searched || !packet.payload.contains(&FILLER);
+        let is_whole =
+            is_searched || !reading.config.readers().thins() || !packet.payload.contains(&FILLER);
         let is_flawed = credit.is_flawed();
         let mut new = Sent {
             from_client,

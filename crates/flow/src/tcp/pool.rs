@@ -51,6 +51,13 @@ impl Metered {
     }
 }
 
+impl Connection {
+    /// It counts anew, since the time at which a stale count is renewed must change no answer.
+    pub(super) fn has_large_readers(&self) -> bool {
+        self.audience.memory_bytes() >= LARGE_READER_BYTES as usize
+    }
+}
+
 impl Deref for Metered {
     type Target = Connection;
 

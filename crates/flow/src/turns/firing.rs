@@ -72,12 +72,19 @@ impl Turns<'_> {
                 });
             }
             _ if is_stale => return,
-            Purpose::Hole(seq) | Purpose::Rest(seq) => {
+            Purpose::Hole(seq) | Purpose::Rest(seq) | Purpose::Unheard(seq) => {
                 let wait = {
                     let emit = &mut awaiting_answers(config, ends, self.timers, self.emit);
                     let output = &mut Output { config, key, moment, emit };
                     match purpose {
                         Purpose::Rest(_) => self.connections.rest(flow, seq, self.counts, output),
+                        Purpose::Unheard(_) => self.connections.give_up_on_server(
+                            flow,
+                            seq,
+                            sender,
+                            self.counts,
+                            output,
+                        ),
                         _ => self.connections.give_up(flow, seq, sender, self.counts, output),
                     }
                 };

@@ -3,7 +3,7 @@
 use seine_model::{
     Arrival, Body, Endpoints, Event, Moment, Numbers, Packet, Tunnel, mark, proto, tcp,
 };
-use seine_protocols::{Finding, Readers, omits_segments};
+use seine_protocols::{Finding, Readers};
 
 use super::{Step, Turns, awaiting_answers, sender};
 use crate::flow::{Flow, bit, is_within_skew};
@@ -90,14 +90,14 @@ impl<'a> Turns<'a> {
         };
         let (readers, thinner) = (config.readers(), &mut *self.thinner);
         let mut scratch = Some(&mut *self.scratch).filter(|_| !is_whole && arrival.has(mark::BODY));
-        if !packet.is_thinned || ends.proto != proto::TCP || omits_segments(key.ports()) {
-            scratch.take().into_iter().for_each(|it| bodies.complete(arrival, &mut packet, it));
-        }
-        // Most segments of a flow that is read are passed over by their numbers.
-        let complete = |packet: &mut _| match scratch {
-            Some(scratch) => bodies.complete(arrival, packet, scratch),
-            None => thinner.thin(readers, packet),
+        // Most segments of a flow that is read are passed over by their numbers, and never filled in.
+        let mut complete = |packet: &mut _| {
+            scratch.take().into_iter().for_each(|it| bodies.complete(arrival, packet, it));
         };
+        if ends.proto != proto::TCP || step.has(effect::ENDS) || readers.omits_segments(key.ports())
+        {
+            complete(&mut packet);
+        }
         let connections = &mut *self.connections;
         let (cause, fingerprint) = (arrival.stamp(), arrival.fingerprint);
         let seq = if fingerprint.is_numbered() { fingerprint.content().into() } else { packet.seq };
@@ -118,7 +118,7 @@ impl<'a> Turns<'a> {
         }
         match ends.proto {
             proto::TCP => {
-                packet.is_header_only |= !readers.has_body(&packet)
+                packet.is_header_only |= !thinner.has_body(readers, &packet)
                     || readers.is_mere_record(&packet) && !connections.has_dialogue(flow);
                 if !packet.is_header_only || step.has(effect::ENDS) {
                     connections.make_whole(flow);

@@ -143,11 +143,14 @@ pub fn whole(config: &Config, trace: &[Sent], end: Time) -> (Vec<Seen>, Counts) 
     (events, *flows.counts())
 }
 
-/// The events that [`whole`] would give if no payload were thinned. Long records on a port of TLS still have no body.
+/// The events that [`whole`] gives in the oracle, which thins nothing.
 pub fn unthinned(config: &Config, trace: &[Sent], end: Time) -> Vec<Seen> {
-    let mut trace = trace.to_vec();
-    trace.iter_mut().for_each(|sent| sent.header.is_thinned = true);
-    whole(config, &trace, end).0
+    thread_local!(static LAST: std::cell::RefCell<Option<Config>> = Default::default());
+    let needs = Needs { is_oracle: true, ..config.needs().clone() };
+    LAST.with_borrow_mut(|last| {
+        last.take_if(|it| *it.needs() != needs);
+        whole(last.get_or_insert_with(|| Config::new(&needs).unwrap()), trace, end).0
+    })
 }
 
 /// The events of [`whole`], from bursts that are as long as they may be.
@@ -348,7 +351,10 @@ impl Talk {
     /// As [`Self::run_thinned`], of a talk whose events thinning must not change.
     pub fn run(&self, config: &Config) -> (Vec<Seen>, Counts) {
         let result = self.run_thinned(config);
-        assert_eq!(unthinned(config, &self.trace, self.now + 1_000_000 * MS), result.0);
+        // Bulk stays without a body, since one that has overtaken its handshake would put the others off.
+        let mut trace = self.trace.clone();
+        trace.iter_mut().for_each(|sent| sent.header.is_thinned = true);
+        assert_eq!(whole(config, &trace, self.now + 1_000_000 * MS).0, result.0);
         result
     }
 

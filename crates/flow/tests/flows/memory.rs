@@ -223,3 +223,22 @@ fn a_lone_forged_segment_takes_little_room_and_is_still_read_on_from() {
     }
     assert_eq!(users, [b"ann"]);
 }
+
+#[test]
+fn logins_do_not_wait_long_for_a_server_that_says_nothing_at_all() {
+    let logins = String::from_iter((0..90).map(|nth| format!("USER {nth}\r\nPASS {nth}\r\n")));
+    for (has_syn, segments) in [(false, 1), (false, 3), (true, 1)] {
+        let (config, mut flows, mut talk) = (config(&[LoginFailed]), Flows::new(1), Talk::tcp(21));
+        if has_syn {
+            talk.flags(UP, SYN);
+        }
+        (0..segments).for_each(|_| _ = talk.say(UP, &logins));
+        (0..1000).for_each(|client| replay(&mut flows, &config, &talk, client, 0));
+        flows.advance(&config, 2 * SECOND + 1, &mut |_| {});
+        assert!(
+            flows.memory_bytes() < 850 * 1000,
+            "{has_syn} {segments}: {}",
+            flows.memory_bytes()
+        );
+    }
+}

@@ -1,6 +1,6 @@
 //! Thinning hides no verdict in silence, and changes none of an honest client's.
 //!
-//! The oracle is the same dialogue with whole payloads, on ports that have no bulk.
+//! The oracle is the same dialogue with whole payloads.
 
 use fastrand::Rng;
 use seine_model::EventKind::{self, *};
@@ -25,7 +25,7 @@ fn verdicts(events: &[Seen]) -> Vec<String> {
     all
 }
 
-/// What is found in a trace on these ports, and with whole payloads on the first of [`PORTS`].
+/// What is found in a trace on these ports, and with whole payloads.
 fn thinned_and_whole(
     talk: &Talk,
     [client_port, server_port]: [u16; 2],
@@ -45,9 +45,7 @@ fn thinned_and_whole(
     let trace = on([client_port, server_port]);
     let thinned = whole(config, &trace, end).0;
     assert_eq!(sharded(config, &trace, end, 20).0, thinned);
-    let plain = [client_port, server_port]
-        .map(|port| if [443, 8443].contains(&port) { port + 20_000 } else { port });
-    [verdicts(&thinned), verdicts(&unthinned(config, &on(plain), end))]
+    [verdicts(&thinned), verdicts(&unthinned(config, &trace, end))]
 }
 
 /// Plays a script, with each turn cut where `cut` says.

@@ -16,12 +16,12 @@ use self::message::{
 pub(crate) use self::name::Name;
 pub use self::name::has_public_suffix;
 use self::name::{last_two_labels, registered_domain};
-use crate::Probe;
 use crate::protocol::{
     Context, Datagram, Emit, Finding, Protocol, Registration, Segment, Tcp, Udp, take,
 };
 use crate::replaced::Replaced;
 use crate::thinning::Kept;
+use crate::{FILLER, Probe};
 
 const PORTS: &[u16] = &[53];
 const INTERNET_CLASS: u16 = 1;
@@ -93,7 +93,9 @@ fn probe(datagram @ Datagram { payload, ports, from_port, to_port, wanted }: Dat
 
 /// For a message of any kind and code, that goes to the port or comes from it.
 fn is_answer([from, to]: [u16; 2], message: &[u8]) -> Option<bool> {
-    let is_answer = message.first_chunk::<HEADER_BYTES>()?[2] >> 7 == 1;
+    // A datagram that is shipped only for its length has filler there, and no message has that opcode.
+    let flags = Some(message.first_chunk::<HEADER_BYTES>()?[2]).filter(|&it| it != FILLER)?;
+    let is_answer = flags >> 7 == 1;
     PORTS.contains(if is_answer { &from } else { &to }).then_some(is_answer)
 }
 

@@ -109,6 +109,11 @@ fn may_begin_known_line(byte: u8, reads_host: bool) -> bool {
 }
 
 impl Messages {
+    /// Whether the next byte starts a message.
+    pub fn is_between(&self) -> bool {
+        (self.part, self.line, self.word.len) == (Part::Start, Line::Word, 0)
+    }
+
     /// Reads to the end of the next head, and gives it. Call [`Self::begin_body`] if it has a body.
     pub fn next(
         &mut self,

@@ -8,7 +8,7 @@ mod syntax;
 mod thinning;
 
 pub(crate) use syntax::host_asked;
-pub(crate) use thinning::keep_hosts;
+pub(crate) use thinning::{has_credentials, keep_hosts};
 #[path = "../earlier/http_v1.rs"]
 pub(crate) mod v1;
 
@@ -144,6 +144,8 @@ impl Protocol for Http {
         let may_be_request = from_client && self.requests.part != Part::Lost;
         let outcome = match may_be_request || self.has_try() {
             _ if self.skips(from_client) >= len.into() => Outcome::Read,
+            // A message starts as text, which no bulk does.
+            true if self.messages(from_client).is_between() => Outcome::Lost,
             true => Outcome::Suspect,
             false => Outcome::Blind,
         };

@@ -11,7 +11,7 @@ use super::syntax::{
     Header, MAX_CHUNK_DIGITS, MAX_METHOD_BYTES, STALE, STALE_NAME_BYTES, STATUS_BYTES, VERSION,
     after_host, ends_with_method, is_blank, is_line_end, starts_target,
 };
-use crate::lines::run_of;
+use crate::lines::{after, run_of};
 use crate::thinning::{Kept, LINE_START_BYTES, Mark, Scan, capped, is_control, run};
 
 /// The bit that puts a letter in lower case.
@@ -62,6 +62,13 @@ pub(crate) fn keep_hosts(segment: &[u8], line_ends: impl Iterator<Item = usize>,
         let end = memchr(b'\n', &segment[at + 1..]).map_or(segment.len(), |len| at + 1 + len);
         keep_text(segment, at..end, usize::MAX, kept);
     }
+}
+
+/// Whether a line after its first is a header with credentials.
+#[inline]
+pub(crate) fn has_credentials(scan: &Scan) -> bool {
+    let is_named = |line| ["authorization", "proxy-authorization"].map(|name| after(line, name));
+    scan.line_ends().any(|end| is_named(&scan.bytes[end + 1..]) != [None; 2])
 }
 
 #[inline(always)]

@@ -11,7 +11,7 @@ use super::{USEFUL_TEXT_BYTES, blames_credentials, is_verdict};
 use crate::credentials::Credentials;
 use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
 use crate::lines::{Lines, after, contains, is_one_of, run_of, split_word};
-use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp};
+use crate::protocol::{Context, Emit, Finding, Need, Registration, Segment, Tcp};
 use crate::starttls::{Cleartext, Next, StartTls};
 use crate::waiting::{Alike, Answer, Missed, Pairing, Sought, Waiting};
 use crate::{Probe, Service};
@@ -143,6 +143,7 @@ impl Session {
                 if after(text, "[AUTHENTICATIONFAILED").is_some() && blames_credentials(text, None)
                 {
                     let hidden = other.map(|_| Credentials::default());
+                    let emit = &mut |it: Finding| emit(it.unasked_if(true));
                     self.waiting.pairing.judge(Service::Imap, hidden, Answer::LoginRefused, emit);
                 }
                 None

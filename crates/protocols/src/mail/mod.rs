@@ -43,8 +43,25 @@ const NO_VERDICT: &[Phrase] = &Phrase::all([
 ]);
 
 const FAILED_LOGIN: &[Phrase] = &Phrase::all(["[auth", "authentication fail", "login fail"]);
-const LOGIN: &[Phrase] =
-    &Phrase::all(["logged in", "login", "authenticat", "[capability", "maildrop", "mailbox"]);
+/// Servers also speak of logins and mailboxes in their replies to CAPABILITY and USER.
+const LOGIN: &[Phrase] = &Phrase::all([
+    "[capability",
+    "logged in",
+    "logged on",
+    "login ok",
+    "login complete",
+    "login success",
+    "authenticated",
+    "authenticate complete",
+    "authentication complete",
+    "authentication success",
+    "maildrop has",
+    "maildrop locked",
+    "maildrop ready",
+    "mailbox has",
+    "mailbox locked",
+    "mailbox open",
+]);
 
 /// Whether a reply of POP3 or IMAP says by itself that it is a verdict on a login.
 fn is_verdict(is_ok: bool, text: &[u8]) -> bool {

@@ -13,14 +13,14 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use super::google;
-use super::initial::Run;
+use super::initial::{Opened, Run};
 use crate::lines::run_of;
 use crate::tls::{self, NAME_HEADER_BYTES};
 
 const HEAD_BYTES: usize = 5;
 const RUN_HEAD_BYTES: usize = 6;
-/// One without a name fits the note of a gauge.
-const MAX_NAMELESS_BYTES: usize = u8::MAX as usize;
+/// One without a name that is no longer fits the note of a gauge.
+pub(super) const BRIEF_BYTES: usize = u8::MAX as usize;
 
 #[derive(Clone, Copy)]
 pub struct Excerpt<'a> {
@@ -56,33 +56,34 @@ impl<'a> Excerpt<'a> {
         out
     }
 
-    pub(super) fn of_stream(id: u16, runs: &[Run]) -> Option<Vec<u8>> {
-        let (start, later) = match runs {
-            [] => return None,
-            [Run { start: 0, bytes }, later @ ..] => (&bytes[..], later),
-            _ => (&[][..], runs),
-        };
+    /// Also says whether `most_bytes` had room for all that a name could need.
+    pub(super) fn of_stream(opened: &Opened, most_bytes: usize) -> Option<(Vec<u8>, bool)> {
+        let (id, first) = (opened.id, opened.runs().next()?);
+        let start = if first.start == 0 { first.bytes } else { &[] };
         if let Some(name) = google::name(start) {
-            return Some(Self::of_name(name));
+            return Some((Self::of_name(name), true));
         }
-        let by_header = || later.iter().find_map(|run| tls::first_name(&run.bytes));
+        let later = opened.runs().filter(|run| run.start > 0);
+        let by_header = || later.clone().find_map(|run| tls::first_name(run.bytes));
         let name = tls::name_in_hello(start).or_else(by_header).unwrap_or_default();
         let hello_bytes = tls::hello_bytes(start).unwrap_or(0);
         if (1..=start.len()).contains(&hello_bytes.into()) {
-            return Some(Self::head(id, 0, name));
+            return Some((Self::head(id, 0, name), true));
         }
         let mut out = Self::head(id, hello_bytes, name);
-        for Run { start, bytes } in runs {
-            let head = if name.is_empty() && *start > 0 { head_of(bytes) } else { &[] };
+        let most_bytes = if name.is_empty() { most_bytes } else { BRIEF_BYTES };
+        for Run { start, bytes } in opened.runs() {
+            let head = if name.is_empty() && start > 0 { head_of(bytes) } else { &[] };
             let tail =
                 if name.is_empty() && head.len() < bytes.len() { tail_of(bytes) } else { &[] };
-            if out.len() + RUN_HEAD_BYTES + head.len() + tail.len() <= MAX_NAMELESS_BYTES {
-                let place = [*start, start + bytes.len()].map(|at| (at as u16).to_be_bytes());
-                out.extend_from_slice(place.as_flattened());
-                out.extend([head.len() as u8, tail.len() as u8].iter().chain(head).chain(tail));
+            if out.len() + RUN_HEAD_BYTES + head.len() + tail.len() > most_bytes {
+                return Some((out, !name.is_empty()));
             }
+            let place = [start, start + bytes.len()].map(|at| (at as u16).to_be_bytes());
+            out.extend_from_slice(place.as_flattened());
+            out.extend([head.len() as u8, tail.len() as u8].iter().chain(head).chain(tail));
         }
-        Some(out)
+        Some((out, true))
     }
 
     pub fn read(bytes: &'a [u8]) -> Option<Self> {
@@ -101,12 +102,14 @@ impl<'a> Excerpt<'a> {
 /// As much of a run's start as may be the rest of a name, or of its header. That ends in a zero and a length.
 fn head_of(run: &[u8]) -> &[u8] {
     let zero = run.iter().take(NAME_HEADER_BYTES - 1).rposition(|&byte| byte == 0);
+    let run = &run[..run.len().min(u8::MAX.into())];
     let text_at = run.len().min(zero.map_or(1, |at| at + 2));
     &run[..text_at + run_of(&run[text_at..], |byte| byte.is_ascii_graphic())]
 }
 
 /// As much of its end as may be the start of one.
 fn tail_of(run: &[u8]) -> &[u8] {
+    let run = &run[run.len().saturating_sub(u8::MAX.into())..];
     let last = run.len().saturating_sub(NAME_HEADER_BYTES - 1);
     let zero = || run[last..].iter().position(|&byte| byte == 0).map(|at| last + at);
     &run[tls::start_of_cut_name(run).or_else(zero).unwrap_or(run.len())..]
@@ -121,6 +124,8 @@ fn edges(mut runs: &[u8]) -> impl Iterator<Item = Edges<'_>> {
     })
 }
 
+pub(super) struct NoRoom;
+
 /// The excerpts of one hello so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HelloParts {
@@ -131,6 +136,7 @@ pub struct HelloParts {
 }
 
 impl HelloParts {
+    /// So much is kept of brief excerpts.
     pub const MAX_RUNS_BYTES: usize = 512;
 
     pub fn new(id: u16) -> Self {
@@ -150,23 +156,35 @@ impl HelloParts {
         &self.runs
     }
 
-    /// Gives the name that an excerpt holds or completes.
+    /// Gives the name that a brief excerpt holds or completes.
     pub fn take<'a>(&mut self, excerpt: Excerpt<'a>) -> Option<Cow<'a, [u8]>> {
+        self.take_within(excerpt, Self::MAX_RUNS_BYTES).ok().flatten()
+    }
+
+    /// The same of any excerpt. It fails if its runs would then pass `most_bytes`, and no name has come.
+    pub(super) fn take_within<'a>(
+        &mut self,
+        excerpt: Excerpt<'a>,
+        most_bytes: usize,
+    ) -> Result<Option<Cow<'a, [u8]>>, NoRoom> {
         let is_first = self.runs.is_empty();
         self.hello_bytes = self.hello_bytes.max(excerpt.hello_bytes);
         // A client that gets no answer sends the same runs again.
         let is_new = memchr::memmem::find(&self.runs, excerpt.runs).is_none();
-        if is_new && self.runs.len() + excerpt.runs.len() <= Self::MAX_RUNS_BYTES {
+        let has_room = self.runs.len() + excerpt.runs.len() <= most_bytes;
+        if is_new && has_room {
             self.runs.reserve_exact(excerpt.runs.len());
             self.runs.extend_from_slice(excerpt.runs);
         }
         let name = match excerpt.name {
-            [] if is_first || !is_new || self.is_named => return None,
-            [] => self.joined_name()?.into(),
-            name => name.into(),
+            [] if !is_new || self.is_named => None,
+            [] if !has_room => return Err(NoRoom),
+            [] if is_first => None,
+            [] => self.joined_name().map(Cow::Owned),
+            name => Some(name.into()),
         };
-        self.is_named = true;
-        Some(name)
+        self.is_named |= name.is_some();
+        Ok(name)
     }
 
     fn joined_name(&self) -> Option<Vec<u8>> {
@@ -190,13 +208,17 @@ impl HelloParts {
     }
 
     pub fn awaits_more(&self) -> bool {
+        if self.hello_bytes == 0 {
+            return !self.runs.is_empty();
+        }
         let mut places = Vec::from_iter(edges(&self.runs).map(|it| (it.start, it.end)));
-        places.sort_unstable();
+        // Each excerpt's are in order, which a stable sort makes use of.
+        places.sort();
         let reached = places.iter().fold(0, |reached, &(start, end)| match start <= reached {
             true => end.max(reached),
             false => reached,
         });
-        !places.is_empty() && (self.hello_bytes == 0 || reached < self.hello_bytes.into())
+        !places.is_empty() && reached < self.hello_bytes.into()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
+use aes::Aes128Dec;
+use aes::cipher::{BlockDecrypt, KeyInit};
 use ring::aead::quic::{AES_128, HeaderProtectionKey};
-use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, KeyType, Okm, Prk, Salt};
 
 use crate::lines::run_of;
@@ -14,6 +16,8 @@ pub(super) const LONG_HEADER: u8 = 0x80;
 pub(super) const VERSION_END: usize = 5;
 const MAX_ID_BYTES: usize = 20;
 const MAX_NUMBER_BYTES: usize = 4;
+/// Of a key, a tag and a block of AES.
+const BLOCK_BYTES: usize = 16;
 
 const PADDING: u64 = 0;
 const PING: u64 = 1;
@@ -82,46 +86,76 @@ impl Version {
 }
 
 /// Some bytes of the stream that CRYPTO frames carry.
-pub(super) struct Run {
+#[derive(Clone, Copy)]
+pub(super) struct Run<'a> {
     pub start: usize,
-    pub bytes: Vec<u8>,
+    pub bytes: &'a [u8],
 }
 
 pub(super) struct Opened {
     /// A hash of the connection's ID.
     pub id: u16,
-    /// Ascending and apart.
-    pub runs: Vec<Run>,
+    /// Whether it has had all of the datagram's Initials.
+    pub is_whole: bool,
+    /// Each run's start in the stream, and its place among the bytes.
+    runs: Vec<(usize, Range<usize>)>,
+    bytes: Vec<u8>,
 }
 
-/// Opens the Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
-pub(super) fn open(datagram: &[u8]) -> Option<Opened> {
+impl Opened {
+    /// Ascending and apart.
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_>> + Clone {
+        self.runs.iter().map(|(start, at)| Run { start: *start, bytes: &self.bytes[at.clone()] })
+    }
+}
+
+/// A CRYPTO frame's offset, the place of its bytes and their length. One word sorts quickest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Frame(u64);
+
+impl Frame {
+    fn new(offset: u16, place: Range<usize>) -> Self {
+        Self(u64::from(offset) << 48 | (place.start as u64) << 16 | place.len() as u64)
+    }
+
+    fn parts(self) -> (usize, Range<usize>) {
+        let at = (self.0 >> 16) as u32 as usize;
+        ((self.0 >> 48) as usize, at..at + usize::from(self.0 as u16))
+    }
+}
+
+/// Opens up to `most` Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
+pub(super) fn open(datagram: &[u8], mut most: usize) -> Option<Opened> {
     let version = Version::of_initial(datagram)?;
     let id = Header::read(version, datagram)?.id;
     let secret = SALTS[version as usize].extract(id);
     let secret = expand(&secret, [b"client ", b"in"], HKDF_SHA256, |okm| Some(Prk::from(okm)))?;
     let mut keys = Keys::new(version, secret)?;
-    let (mut opened, mut frames, mut at) = (Vec::new(), Vec::new(), 0);
+    let (mut opened, mut frames) = (Vec::new(), Vec::with_capacity(32));
+    let (mut at, mut is_whole) = (0, true);
     while let Some(header) = Header::read(version, &datagram[at..]).filter(|it| it.id == id) {
         let packet = &datagram[at..][..header.end];
         if version.is_initial(packet[0]) {
-            let Some(payload) = keys.open(packet, header.number_at, &mut opened) else { break };
+            is_whole = most > 0;
+            let payload = is_whole.then(|| keys.open(packet, header.number_at, &mut opened));
+            let Some(payload) = payload.flatten() else { break };
             find_frames(version, &opened[..payload.end], payload.start, &mut frames);
+            most -= 1;
         }
         at += header.end;
     }
-    frames.sort_by_key(|(start, _)| *start);
-    let mut runs = Vec::<Run>::new();
-    for (start, place) in frames {
-        let bytes = &opened[place];
-        match runs.last_mut().filter(|last| last.start + last.bytes.len() >= start) {
-            Some(Run { start: from, bytes: so_far }) => {
-                so_far.extend_from_slice(bytes.get(*from + so_far.len() - start..).unwrap_or(&[]))
-            }
-            None => runs.push(Run { start, bytes: bytes.into() }),
+    frames.sort_unstable();
+    let mut runs = Vec::<(usize, Range<usize>)>::with_capacity(frames.len());
+    let mut bytes = Vec::with_capacity(opened.len());
+    for (start, place) in frames.into_iter().map(Frame::parts) {
+        let end = runs.last().map(|(from, at)| from + at.len()).filter(|&end| end >= start);
+        if end.is_none() {
+            runs.push((start, bytes.len()..bytes.len()));
         }
+        bytes.extend_from_slice(opened[place].get(end.unwrap_or(start) - start..).unwrap_or(&[]));
+        runs.last_mut().into_iter().for_each(|(_, at)| at.end = bytes.len());
     }
-    Some(Opened { id: short_hash(id), runs })
+    Some(Opened { id: short_hash(id), is_whole, runs, bytes })
 }
 
 struct Header<'a> {
@@ -154,8 +188,41 @@ struct Keys {
     secret: Prk,
     label: &'static [u8],
     header: HeaderProtectionKey,
-    /// With its IV. Most packets of another key fail before they need it.
-    payload: Option<(LessSafeKey, [u8; NONCE_LEN])>,
+    /// Most packets of another key fail before they need it.
+    payload: Option<PayloadKey>,
+}
+
+struct PayloadKey {
+    bytes: [u8; BLOCK_BYTES],
+    key: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+}
+
+impl PayloadKey {
+    /// Gives the length of what is left.
+    fn open(&self, nonce: [u8; NONCE_LEN], header: &[u8], payload: &mut [u8]) -> Option<usize> {
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        Some(self.key.open_in_place(nonce, Aad::from(header), payload).ok()?.len())
+    }
+
+    /// A header shows only the low bytes of its packet's number, and a server knows the others from earlier packets.
+    /// But a tag is a hash that no nonce changes, plus the encrypted nonce. So the tag gives the nonce.
+    #[cold]
+    fn nonce_of(&self, header: &[u8], sealed: &[u8]) -> Option<[u8; NONCE_LEN]> {
+        let (text, &tag) = sealed.split_last_chunk()?;
+        let seal = |header: &[u8], text: &mut [u8]| {
+            let nonce = Nonce::assume_unique_for_key(self.iv);
+            let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), text).ok()?;
+            Some(u128::from_le_bytes(tag.as_ref().try_into().ok()?))
+        };
+        // To seal twice gives the same text back, with its tag under another nonce. The hash of nothing is 0.
+        let text = &mut text.to_vec();
+        let hash = seal(header, text).and(seal(header, text))? ^ seal(&[], &mut [])?;
+        let mut block = (u128::from_le_bytes(tag) ^ hash).to_le_bytes().into();
+        Aes128Dec::new(&self.bytes.into()).decrypt_block(&mut block);
+        let (nonce, counter) = block.split_first_chunk()?;
+        (counter == [0, 0, 0, 1]).then_some(*nonce)
+    }
 }
 
 impl Keys {
@@ -180,7 +247,7 @@ impl Keys {
         if self.payload.is_none() {
             self.payload = Some(self.payload_key()?);
         }
-        let (key, mut nonce) = self.payload.as_ref().map(|(key, iv)| (key, *iv))?;
+        let (key, mut nonce) = self.payload.as_ref().map(|key| (key, key.iv))?;
         let (start, number_bytes) = (opened.len(), usize::from(first & 3) + 1);
         opened.extend_from_slice(packet);
         let (header, payload) = opened[start..].split_at_mut(number_at + number_bytes);
@@ -190,23 +257,27 @@ impl Keys {
             *byte ^= mask;
             *of_nonce ^= *byte;
         }
-        let nonce = Nonce::assume_unique_for_key(nonce);
-        let len = key.open_in_place(nonce, Aad::from(&*header), payload).ok()?.len();
+        let len = key.open(nonce, header, payload).or_else(|| {
+            // A failure leaves zeros.
+            payload.copy_from_slice(&packet[header.len()..]);
+            key.open(key.nonce_of(header, payload)?, header, payload)
+        })?;
         Some(start + header.len()..start + header.len() + len)
     }
 
-    fn payload_key(&self) -> Option<(LessSafeKey, [u8; NONCE_LEN])> {
-        struct Iv;
-        impl KeyType for Iv {
+    fn payload_key(&self) -> Option<PayloadKey> {
+        struct Length(usize);
+        impl KeyType for Length {
             fn len(&self) -> usize {
-                NONCE_LEN
+                self.0
             }
         }
-        let (Self { secret, label, .. }, mut iv) = (self, [0; NONCE_LEN]);
-        expand(secret, [label, b"iv"], Iv, |okm| okm.fill(&mut iv).ok())?;
-        expand(secret, [label, b"key"], &AES_128_GCM, |okm| {
-            Some((LessSafeKey::new(okm.into()), iv))
-        })
+        let (mut bytes, mut iv) = ([0; BLOCK_BYTES], [0; NONCE_LEN]);
+        for (name, out) in [(&b"key"[..], &mut bytes[..]), (b"iv", &mut iv)] {
+            expand(&self.secret, [self.label, name], Length(out.len()), |okm| okm.fill(out).ok())?;
+        }
+        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &bytes).ok()?);
+        Some(PayloadKey { bytes, key, iv })
     }
 }
 
@@ -222,12 +293,12 @@ fn expand<K: KeyType, T>(
     make(secret.expand(&[&lengths, TLS, prefix, label, &[0]], kind).ok()?)
 }
 
-/// Adds the offset and the place of each CRYPTO frame from `start` on. It stops at a frame that it cannot pass.
+/// Adds each CRYPTO frame from `start` on. It stops at a frame that it cannot pass.
 fn find_frames(
     version: Version,
     opened: &[u8],
     start: usize,
-    frames: &mut Vec<(usize, Range<usize>)>,
+    frames: &mut Vec<Frame>,
 ) -> Option<()> {
     let rest = &mut &opened[start..];
     loop {
@@ -244,7 +315,7 @@ fn find_frames(
                 let (offset, len) = (take_number(rest)?, take_sized(rest)?.len());
                 let end = opened.len() - rest.len();
                 if len > 0 && offset + len as u64 <= u16::MAX.into() {
-                    frames.push((offset as usize, end - len..end));
+                    frames.push(Frame::new(offset as u16, end - len..end));
                 }
             }
             _ => return None,

@@ -1,7 +1,8 @@
 //! The server name in a client's Initial packets of QUIC.
 //!
 //! Anyone can open those, but they are large, and a hello may span several. So ingress opens each datagram by
-//! itself and ships an [excerpt], and a flow joins the excerpts of one hello.
+//! itself and ships an [excerpt], and a flow joins the excerpts of one hello. A datagram that needs a long excerpt is
+//! shipped whole instead, so that its price at ingress is bounded, and its price in the journal can be refused.
 
 mod excerpt;
 mod google;
@@ -12,6 +13,7 @@ use std::borrow::Cow;
 use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
+use self::excerpt::{BRIEF_BYTES, NoRoom};
 pub use self::excerpt::{Excerpt, HelloParts};
 use self::initial::Version;
 use crate::FILLER;
@@ -26,6 +28,10 @@ const SAMPLE: std::ops::Range<usize> = 600..604;
 const THINNED: [u8; 4] = [FILLER; _];
 /// One pair of ports may carry several connections.
 const MAX_HELLOS: usize = 4;
+/// Room for a hello of 2,300 bytes that comes in frames of one byte.
+const MAX_PARTS_BYTES: usize = 16 << 10;
+/// Ingress opens no more of one datagram. Honest ones have one or two.
+const BRIEF_INITIALS: usize = 3;
 
 /// The hellos of which some part has yet to come, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -64,36 +70,60 @@ pub(crate) fn is_initial([from, to]: [u16; 2], payload: &[u8]) -> bool {
         && (Version::of_initial(payload).is_some() || google::is_in_clear(payload))
 }
 
-/// That of such a datagram, whether it has been thinned or not.
-pub(crate) fn excerpt(payload: &[u8]) -> Option<Cow<'_, [u8]>> {
-    let of_whole = || match google::is_in_clear(payload) {
-        true => google::name_in_clear(payload).map(Excerpt::of_name),
-        false => initial::open(payload).and_then(|it| Excerpt::of_stream(it.id, &it.runs)),
-    };
-    let of_thinned = || {
-        payload.get(..SAMPLE.start)?.ends_with(&THINNED).then_some(())?;
-        let (len, rest) = payload.get(SAMPLE.end..)?.split_first_chunk()?;
-        let len = usize::from(u16::from_be_bytes(*len));
-        rest.get(..len).filter(|_| len <= Excerpt::MAX_BYTES)
-    };
-    of_whole().map(Cow::Owned).or_else(|| of_thinned().map(Cow::Borrowed))
+/// The excerpt of such a datagram as it was sent, within some limits. It is empty if there is none.
+pub(crate) struct Opening {
+    pub excerpt: Vec<u8>,
+    /// Whether the limits have left nothing out.
+    pub is_whole: bool,
 }
 
-/// Writes any excerpt into a copy of such a datagram, and keeps it.
-#[inline(never)]
-pub(crate) fn with_excerpt<'a>(
-    payload: &'a [u8],
-    kept: &mut Kept,
-    out: &'a mut Vec<u8>,
-) -> &'a [u8] {
-    let Some(excerpt) = excerpt(payload) else { return payload };
-    out.clear();
-    out.extend_from_slice(&payload[..SAMPLE.end]);
-    out.extend((excerpt.len() as u16).to_be_bytes());
-    out.extend_from_slice(&excerpt);
-    kept.add(SAMPLE.end..out.len());
-    out.resize(payload.len(), FILLER);
-    out
+impl Opening {
+    /// It has a bounded price.
+    pub fn brief(payload: &[u8]) -> Self {
+        Self::within(payload, BRIEF_INITIALS, BRIEF_BYTES)
+    }
+
+    fn within(payload: &[u8], most_initials: usize, most_bytes: usize) -> Self {
+        let (excerpt, is_whole) = if google::is_in_clear(payload) {
+            (google::name_in_clear(payload).map(Excerpt::of_name).unwrap_or_default(), true)
+        } else if let Some(opened) = initial::open(payload, most_initials) {
+            let (excerpt, fits) = Excerpt::of_stream(&opened, most_bytes).unwrap_or((vec![], true));
+            (excerpt, fits && opened.is_whole)
+        } else {
+            (Vec::new(), true)
+        };
+        Self { excerpt, is_whole }
+    }
+
+    /// Keeps its datagram whole, or else writes any excerpt into a copy, and keeps that.
+    #[inline(never)]
+    pub fn keep<'a>(&self, payload: &'a [u8], kept: &mut Kept, out: &'a mut Vec<u8>) -> &'a [u8] {
+        if !self.is_whole {
+            kept.all();
+        }
+        if !self.is_whole || self.excerpt.is_empty() {
+            return payload;
+        }
+        out.clear();
+        out.extend_from_slice(&payload[..SAMPLE.end]);
+        out.extend((self.excerpt.len() as u16).to_be_bytes());
+        out.extend_from_slice(&self.excerpt);
+        kept.add(SAMPLE.end..out.len());
+        out.resize(payload.len(), FILLER);
+        out
+    }
+}
+
+/// That of such a datagram, whether it has been thinned or not.
+fn excerpt(payload: &[u8]) -> Option<Cow<'_, [u8]>> {
+    let of_whole = Opening::within(payload, usize::MAX, usize::MAX).excerpt;
+    if !of_whole.is_empty() {
+        return Some(of_whole.into());
+    }
+    payload.get(..SAMPLE.start)?.ends_with(&THINNED).then_some(())?;
+    let (len, rest) = payload.get(SAMPLE.end..)?.split_first_chunk()?;
+    let len = usize::from(u16::from_be_bytes(*len));
+    rest.get(..len).filter(|_| len <= Excerpt::MAX_BYTES).map(Cow::Borrowed)
 }
 
 impl Protocol for Quic {
@@ -106,9 +136,16 @@ impl Protocol for Quic {
         let Some(excerpt) = bytes.as_deref().and_then(Excerpt::read) else { return false };
         let known = self.0.iter().position(|hello| hello.id() == excerpt.id);
         let mut hello = known.map_or_else(|| HelloParts::new(excerpt.id), |at| self.0.remove(at));
-        if let Some(name) = hello.take(excerpt) {
-            let name = &without_root(&name).to_ascii_lowercase();
-            emit(Finding { data: EventData::QuicHello { name }, from_client: true });
+        match hello.take_within(excerpt, MAX_PARTS_BYTES) {
+            Ok(None) => {}
+            Ok(Some(name)) => {
+                let name = &without_root(&name).to_ascii_lowercase();
+                emit(Finding { data: EventData::QuicHello { name }, from_client: true });
+            }
+            Err(NoRoom) => {
+                emit(Finding::hidden_login());
+                return false;
+            }
         }
         if hello.awaits_more() {
             self.0.drain(..self.0.len().saturating_sub(MAX_HELLOS - 1));

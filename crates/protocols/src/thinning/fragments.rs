@@ -49,7 +49,10 @@ impl Readers {
             proto::UDP => usize::from(splice) < HEAD_BYTES || self.reads_beyond_head(whole),
             other => other == proto::TCP && splice == 0,
         };
-        is_read && !self.searches_datagrams() && whole.payload.contains(&super::FILLER)
+        is_read
+            && self.thins()
+            && !self.searches_datagrams()
+            && whole.payload.contains(&super::FILLER)
     }
 }
 

@@ -79,13 +79,7 @@ impl Ports {
     }
 }
 
-/// Whether some segments with data on these ports give nothing, not even their numbers.
-#[inline]
-pub fn omits_segments(ports: [u16; 2]) -> bool {
-    PORTS.of(ports).is_only_tls()
-}
-
-/// Whether that is for the sake of the source's port alone.
+/// Whether only its source is a port of TLS, and neither is another reader's.
 #[inline]
 pub fn is_download(ports: [u16; 2]) -> bool {
     PORTS.of(ports).is_download()

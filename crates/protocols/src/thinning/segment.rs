@@ -2,7 +2,7 @@
 //!
 //! | By the first row that fits | It gives |
 //! |---|---|
-//! | [Ciphertext on a port of TLS](is_bulk) | Nothing, not even its numbers |
+//! | [Ciphertext on a port of TLS](is_bulk), but for an upload that [`shows_login`] | Nothing, not even its numbers |
 //! | It may [go on with a hello](may_go_on_with_hello), and rules read names | Everything |
 //! | Its port's protocol, or one that knows its start, needs every byte | Everything |
 //! | It is short, and no ciphertext | Everything |
@@ -11,6 +11,7 @@
 //!
 //! A new pick is one of the three functions of a protocol's [`Tcp`](crate::protocol::Tcp), with its marks.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use seine_model::Packet;
@@ -22,7 +23,7 @@ use crate::probe::PROBE_BYTES;
 use crate::registry::Sides;
 use crate::signature::{OF_STREAMS, Prefilter};
 use crate::windows::has_window;
-use crate::{Service, ssh, tls};
+use crate::{Service, http, ssh, tls};
 
 /// The last of the four kinds of TLS's records.
 const DATA_RECORD: u8 = 23;
@@ -36,18 +37,12 @@ const TINY_BYTES: usize = 128;
 /// This many bytes in a row with no high bit are not ciphertext, but for one place in 65,536.
 const PLAIN_BYTES: usize = 16;
 
-/// Says yes for nearly all [bulk](is_bulk), with no branch, by its first four bytes.
+/// Says yes for nearly all [bulk](is_bulk) of a download, with no branch, by its first four bytes.
 #[inline(always)]
-pub(super) fn is_surely_bulk(
-    (probes, wants_names): (&Prefilter, bool),
-    ports: Ports,
-    start: [u8; 4],
-    len: u32,
-) -> bool {
+pub(super) fn is_surely_bulk(probes: &Prefilter, ports: Ports, start: [u8; 4], len: u32) -> bool {
     let is_noise = (len >= FULL_BYTES) & (probes.marks(start) == 0);
-    let is_nameless = (start[0] == DATA_RECORD) & (ports.is_download() | !wants_names);
-    ports.is_download() & is_noise
-        | ports.is_only_tls() & is_record(start) & is_nameless & !is_measured(ports, len)
+    let is_data = is_record(start) & (start[0] == DATA_RECORD) & !is_measured(ports, len);
+    ports.is_download() & (is_noise | is_data)
 }
 
 /// Whether a record on a port of TLS keeps its numbers, by which a session is judged. Each turn of one end does,
@@ -64,7 +59,7 @@ fn record_goes_on(payload: &[u8], len: u32) -> bool {
     RECORD_HEADER_BYTES as u32 + u32::from(u16::from_be_bytes([high, low])) > len
 }
 
-/// Whether it is ciphertext on a port of TLS, which is neither searched nor shipped.
+/// Whether it is ciphertext on a port of TLS. That is not shipped, unless it is an upload and [`shows_login`].
 #[inline]
 pub(super) fn is_bulk(ports: Ports, segment: &Packet, wants_names: bool) -> bool {
     let Packet { payload, len, is_thinned, .. } = *segment;
@@ -113,13 +108,30 @@ pub(super) fn is_mere_record(ports: Ports, segment: &Packet, wants_names: bool) 
     starts_record && ports.is_only_tls() && !(wants_names && may_be_of_hello())
 }
 
-/// Whether it may go on with a hello to a port of TLS.
+/// Whether it may go on with a hello. Off the ports of TLS, small numbers are too common to tell by.
 #[inline]
 pub(super) fn may_go_on_with_hello(ports: Ports, payload: &[u8]) -> bool {
-    ports.is_upload()
+    !ports.is_download()
         && !matches!(payload, [DATA_RECORD, 3, 1..=4, ..])
+        && match ports.is_upload() {
+            true => tls::may_be_of_hello(payload),
+            false => tls::starts_hello(payload).is_none() && tls::has_handshake_record(payload),
+        }
         && OF_STREAMS.signature(payload).known.is_empty()
-        && tls::may_be_of_hello(payload)
+}
+
+/// Whether some bulk has a sign of a login, which any client can put behind a record's header.
+#[inline(never)]
+pub(super) fn shows_login(
+    payload: &[u8],
+    scanner: &mut Scanner,
+    ranges: &mut Vec<Range<u32>>,
+) -> bool {
+    let (scan, kept) = (&scanner.scan(payload), &mut Kept::new(ranges, payload.len()));
+    !payload.is_empty() && {
+        keep_anywhere(scan, kept);
+        kept.has_all() || has_login_line(scan) || http::has_credentials(scan)
+    }
 }
 
 /// Says whether it may be the first that a server with logins sends.

@@ -46,11 +46,11 @@ fn a_refusal_by_itself_counts_only_after_a_handshake() {
         (445, &smb),
     ] {
         let after = |before: &[Sent]| failures(port, &[before, &[(false, ACK, refusal)]].concat());
-        // Only data shows that the client's side came in no stranger's tunnel.
+        // It is the server's word alone, whatever else the client has sent.
         assert_eq!(after(&HANDSHAKE), [true], "port {port}");
         // A Telnet client that is heard must have typed its login.
         let after_data = after(&[&HANDSHAKE[..], &[(true, ACK, b"\x01")]].concat());
-        assert_eq!(after_data, Vec::from_iter((port != 23).then_some(false)), "port {port}");
+        assert_eq!(after_data, Vec::from_iter((port != 23).then_some(true)), "port {port}");
         assert_eq!(after(&HANDSHAKE[1..2]), [true], "port {port}");
         for before in [&[], &HANDSHAKE[..1], &HANDSHAKE[..2], &HANDSHAKE[2..]] {
             assert_eq!(after(before), [], "port {port}, after {before:?}");
@@ -71,5 +71,5 @@ fn without_one_each_request_gets_one_verdict_that_is_marked() {
     let tries: [Sent; 2] =
         [(true, ACK, b"AUTH secret\r\n"), (false, ACK, b"-WRONGPASS\r\n-WRONGPASS\r\n")];
     assert_eq!(failures(6379, &tries), [true]);
-    assert_eq!(failures(6379, &[&HANDSHAKE[..], &tries].concat()), [false, false]);
+    assert_eq!(failures(6379, &[&HANDSHAKE[..], &tries].concat()), [false, true]);
 }

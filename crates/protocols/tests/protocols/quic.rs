@@ -162,6 +162,37 @@ fn each_initial_and_each_flow_has_a_bounded_price() {
     }));
     let longest = hello(&"a".repeat(255), [0; 2], rng).0;
     flood.push(sealed(&longest, std::slice::from_ref(&(0..longest.len())), rng));
-    assert_eq!(flood.iter().map(|it| shipped(&readers, it).1).max(), Some(271));
-    assert!((1000..2400).contains(&read(&readers, &flood).1));
+    let is_brief_or_whole = |it: &Vec<u8>| !(272..it.len()).contains(&shipped(&readers, it).1);
+    assert!(flood.iter().all(is_brief_or_whole));
+    assert!((1000..66_000).contains(&read(&readers, &flood).1));
+}
+
+#[test]
+fn a_name_is_found_however_small_the_frames_that_datagrams_take_in_turn() {
+    let rng = &mut Rng::with_seed(6);
+    for size in 1..40 {
+        let (hello, _) = hello(NAME, [1300, 400], rng);
+        let starts = (0..hello.len()).step_by(size);
+        let frames = starts.map(|at| crypto_frame(&hello, at..hello.len().min(at + size)));
+        let mut shares = vec![Vec::new(); 2 + hello.len() * (size + 5) / size / 1100];
+        (0..shares.len()).cycle().zip(frames).for_each(|(nth, frame)| shares[nth].extend(frame));
+        let datagrams = Vec::from_iter(shares.iter().map(|it| Initial::new(7).datagram(it)));
+        assert_eq!(names_in(&datagrams), [NAME], "{size}");
+    }
+}
+
+#[test]
+fn a_packet_is_opened_though_its_header_shows_only_the_end_of_its_number() {
+    let (hello, _) = hello(NAME, [100; 2], &mut Rng::with_seed(7));
+    for unsent_number in [1, 77, u32::MAX] {
+        let initial = Initial { unsent_number, ..Initial::new(1) };
+        assert_eq!(names_in(&[initial.datagram(&crypto_frame(&hello, 0..hello.len()))]), [NAME]);
+    }
+}
+
+#[test]
+fn a_name_is_found_behind_any_number_of_coalesced_packets() {
+    let ((hello, _), initial) = (hello(NAME, [0; 2], &mut Rng::with_seed(8)), Initial::new(1));
+    let last = initial.packet(&crypto_frame(&hello, 0..hello.len()));
+    assert_eq!(names_in(&[[initial.packet(&[1; 4]).repeat(30), last].concat()]), [NAME]);
 }

@@ -8,7 +8,8 @@ use std::time::Instant;
 use anyhow::Context;
 use indicatif::HumanCount;
 use seine_capture::{Frames, Refusal, Zones, mostly_undecoded};
-use seine_detect::{Options, Reference, Refused, Summary, eve_json};
+use seine_detect::{Detector, Options, Reference, Refused, Summary, eve_json};
+use seine_rules::{Program, RuleSet};
 
 use crate::args::{self, Input, InputArgs, ListFile, RingArgs, RuleArgs};
 use crate::exit;
@@ -59,6 +60,10 @@ pub struct Args {
     /// Print the records of flows, as `seine flows --json` does, and no alerts
     #[arg(long, conflicts_with = "incidents")]
     flows: bool,
+
+    /// Read every payload byte and use no machine code. Slower than a cluster, and shows what that leaves out
+    #[arg(long)]
+    whole: bool,
 
     /// Keep flows apart by these ids, where addresses are reused: none, vlan, tunnel or both
     #[arg(long)]
@@ -154,11 +159,15 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
         return Err(exit::usage("--list gives one name twice; join the files, or use two names"));
     }
     rules.history = args.flows;
-    let mut options = Options::new(if lists.is_empty() && !args.flows {
-        detector
-    } else {
-        args::compile(&rules)?
-    });
+    let compile = |rules: &RuleSet| {
+        let usual = args::compile(rules)?;
+        anyhow::Ok(match args.whole {
+            true => Arc::new(Detector::new(Arc::new(Program::compile(rules)?.into_oracle()))?),
+            false => usual,
+        })
+    };
+    let is_as_loaded = lists.is_empty() && !args.flows && !args.whole;
+    let mut options = Options::new(if is_as_loaded { detector } else { compile(&rules)? });
     options.live = inputs.iter().filter(|i| i.live).map(|input| input.name.clone()).collect();
     options.incidents = args.incidents;
     options.zones = Zones::default().with(args.zones, args.mirror_port);
@@ -180,8 +189,8 @@ fn options(args: &Args, inputs: &[Input]) -> anyhow::Result<Options> {
             args.flows && (rules.history || receipt.rules.iter().all(|it| !it.rules.history));
         match index {
             0 if args.rules.given() => {}
-            0 => options.schedule[0].1 = args::compile(&rules)?,
-            _ => options.schedule.push((scheduled.from_ns, args::compile(&rules)?)),
+            0 => options.schedule[0].1 = compile(&rules)?,
+            _ => options.schedule.push((scheduled.from_ns, compile(&rules)?)),
         }
     }
     options.zones = receipt.zones.with(args.zones, args.mirror_port);

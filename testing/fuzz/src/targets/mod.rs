@@ -11,7 +11,7 @@ mod batch;
 mod capture_file;
 mod checkpoint;
 mod frames;
-mod protocols;
+pub(crate) mod protocols;
 mod quic;
 mod rules;
 mod spool;

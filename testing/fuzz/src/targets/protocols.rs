@@ -9,7 +9,7 @@ use seine_model::{Addr, Checksum, Packet, SECOND, Stamp, TcpHeader, proto, tcp};
 use crate::pipeline::Pipeline;
 use crate::{parts, traffic};
 
-pub(super) const FROM_CLIENT: u8 = 1;
+pub(crate) const FROM_CLIENT: u8 = 1;
 const CLOSES: u8 = 2;
 const LOST: u8 = 4;
 const AFTER_A_PAUSE: u8 = 8;

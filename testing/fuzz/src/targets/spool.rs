@@ -57,8 +57,11 @@ pub fn run(input: &[u8]) -> bool {
     count_spooled_chunks(&mut OneFile(file), &keys, NAME).is_ok_and(|chunks| chunks > 0)
 }
 
-/// After the format's number, zeros are an outline or a chunk with nothing in it.
+/// After the present format's number, zeros are an outline or a chunk with nothing in it.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let record = [&[1], &[0; 100][..]].concat();
-    vec![parts::join([record.clone(), record, vec![9, 0, 0, 0, 1]])]
+    let seed = |format: u8| {
+        let record = [&[format], &[0; 100][..]].concat();
+        parts::join([record.clone(), record, vec![9, 0, 0, 0, 1]])
+    };
+    Vec::from_iter((1..=u8::MAX).map(seed).find(|seed| run(seed)))
 }

@@ -101,7 +101,7 @@ fn can_run_code() -> bool {
 impl Translation {
     pub fn get(&self, plan: &Plan, program: &Program) -> Option<Native> {
         let translate = || {
-            can_run_code().then_some(())?;
+            (can_run_code() && !program.needs().is_oracle).then_some(())?;
             let (code, starts) = translator::translate(plan, program);
             let pages = Pages::with(&code)?;
             #[cfg(test)]

@@ -1,0 +1,13 @@
+# A flood of QUIC's Initials overran the tap
+**Found by** the check of odd input (`overload/flood-of-quic-initials-*`).
+
+**How it showed.** With a feed and the history, 150,000 Initials a second with 230 frames of one byte took 32 µs each. The kernel dropped half of all frames, and all 40 scanners elsewhere were missed.
+
+**Cause.** Each run of frames was an allocation and two searches, however many there were, and all of it was done twice: for the excerpt and for the gauge.
+
+**Fix.** An Initial is opened once. Its frames are sorted as single words and joined in one buffer. Ingress stops at three Initials in a datagram, and once the excerpt has 255 bytes.
+It then ships the datagram whole. That price is in the journal, where admission can see and refuse it.
+
+**Cost.** Such a datagram takes its full size in the journal, where it took 271 bytes.
+
+**Tests.** The script, and `each_initial_and_each_flow_has_a_bounded_price`.
