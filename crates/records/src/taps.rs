@@ -1,5 +1,6 @@
 //! Numbers the sources by their names, since ranks change as they come and go.
 
+use foldhash::HashMap;
 use seine_history::LONGEST_WAIT;
 use seine_model::Time;
 
@@ -22,20 +23,25 @@ impl Taps {
     pub fn rank(&mut self, ranked: &[String], now: Time) {
         self.by_rank.iter().for_each(|&tap| self.names[usize::from(tap)].1 = now);
         if !self.by_rank.iter().map(|&tap| self.name(tap)).eq(ranked.iter().map(String::as_str)) {
-            // After a load nothing says that these were ranked, and no newcomer may get their numbers.
-            let known = self.names.iter_mut().skip(1).filter(|it| ranked.contains(&it.0));
-            known.for_each(|it| it.1 = now);
-            self.by_rank = ranked.iter().map(|name| self.number(name, now)).collect();
+            self.renumber(ranked, now);
         }
     }
 
-    fn number(&mut self, name: &str, now: Time) -> u16 {
-        let known = || self.names.iter().skip(1).position(|it| it.0 == name).map(|at| at + 1);
-        let unused = || self.names.iter().position(|it| now.saturating_sub(it.1) > REUSED_AFTER);
-        let at = known().or_else(unused).unwrap_or(self.names.len()).min(u16::MAX.into());
-        self.names.resize(self.names.len().max(at + 1), Default::default());
-        self.names[at] = (name.into(), now);
-        at as u16
+    fn renumber(&mut self, ranked: &[String], now: Time) {
+        let numbered = self.names.iter().zip(0..).skip(1);
+        let known = HashMap::<_, u16>::from_iter(numbered.map(|(it, number)| (&*it.0, number)));
+        self.by_rank = ranked.iter().map(|name| known.get(&**name).copied().unwrap_or(0)).collect();
+        // These come first, since after a load nothing else says that their numbers are in use.
+        let known = self.by_rank.iter().filter(|tap| **tap != 0);
+        known.for_each(|&tap| self.names[usize::from(tap)].1 = now);
+        let mut at = 0;
+        for (tap, name) in self.by_rank.iter_mut().zip(ranked).filter(|(tap, _)| **tap == 0) {
+            let is_in_use = |it: &&(_, Time)| now.saturating_sub(it.1) <= REUSED_AFTER;
+            at += self.names[at..].iter().take_while(is_in_use).count();
+            at = at.min(u16::MAX.into());
+            self.names.resize(self.names.len().max(at + 1), Default::default());
+            (self.names[at], *tap) = ((name.clone(), now), at as u16);
+        }
     }
 
     #[inline(always)]
