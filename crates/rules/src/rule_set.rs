@@ -84,6 +84,10 @@ pub struct RuleSet {
     /// its alert. That is so only for rules stored up to format 7, whose state is laid out so.
     #[serde(default = "stored_without_this_field")]
     pub skimps_evidence: bool,
+    /// Whether `flow` differs with an event's roles, and `once_a_second` has keys for each event of a handler.
+    /// That is so only for rules stored up to format 8, whose state has such keys.
+    #[serde(default = "stored_without_this_field")]
+    pub keys_follow_events: bool,
     /// Whether the records of flows go to a history. It is here since it changes what ingress ships, from one
     /// packet time on.
     #[serde(default)]

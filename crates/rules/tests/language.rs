@@ -479,3 +479,46 @@ fn samples_show_the_ten_newest_members_however_few_a_comparison_needs() {
     let newest = Vec::from_iter((3..=12).map(|port: u16| port.to_string()));
     assert_eq!(run.alerts[0].evidence[0], ("ports".into(), newest));
 }
+
+#[test]
+fn a_flow_is_the_same_whichever_end_is_the_client() {
+    let rule = "rule r {
+        table began[flow]: value<bool> within 1m
+        on flow_started { began[flow] = true }
+        on flow_joined { if began[flow] { alert client_port, server_port } }
+    }";
+    for [own, other] in [[40_000, 123], [123, 40_000], [123, 123]] {
+        let mut run = Run::new(rule, &[]);
+        let mut send = |kind, [from, to]: [u32; 2], [client_port, server_port]: [u16; 2]| {
+            let mut event = event(kind, host(from), host(to), server_port);
+            event.endpoints.client_port = client_port;
+            run.send(event);
+            run.raised().len()
+        };
+        send(seine_model::EventKind::FlowStarted, [1, 2], [own, other]);
+        let joined = seine_model::EventKind::FlowJoined;
+        assert_eq!(send(joined, [2, 1], [other + 1, own]), 0);
+        assert_eq!(send(joined, [2, 1], [other, own]), 1);
+    }
+}
+
+#[test]
+fn once_a_second_has_one_set_of_keys_for_each_use_in_a_handler_of_two_events() {
+    let rule = "define is_first = once_a_second(client)
+    rule r { on attempt_failed, contact_missed {
+        if is_first { alert client, server_port }
+        if is_first { alert server_port, client }
+    } }";
+    let mut run = Run::new(rule, &[]);
+    run.fail(host(1), host(2), 1);
+    run.miss(host(1), host(3), 2);
+    assert_eq!(run.raised(), ["r 10.0.0.1 1", "r 1 10.0.0.1"]);
+}
+
+#[test]
+fn a_definition_may_have_the_name_of_a_later_field() {
+    let mut run =
+        Run::new("define target = server  rule r { on dns_referred { alert target } }", &[]);
+    run.send(event(seine_model::EventKind::DnsReferred, host(1), host(2), 53));
+    assert_eq!(run.raised(), ["r 10.0.0.2"]);
+}

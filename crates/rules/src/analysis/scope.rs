@@ -18,7 +18,7 @@ pub fn scope(rule: &Rule, table: usize) -> Scope {
     if pair_columns(rule, table).is_some() {
         let whole_flow = |key: &[Value]| {
             let has = |field| key.contains(&field);
-            has(field::FLOW_PORTS) || has(field::CLIENT_PORT) && has(field::SERVER_PORT)
+            has(field::FLOW_SERIAL) || has(field::CLIENT_PORT) && has(field::SERVER_PORT)
         };
         let flow = uses(rule, table).all(|used| whole_flow(&used.entry.key));
         return if flow { Scope::Flow } else { Scope::Pair };

@@ -37,7 +37,7 @@ pub fn check_names(definitions: &[Definition], constants: &Constants) -> Checked
         if let Some(first) = definitions[..at].iter().find(|first| first.name.text == *text) {
             return Err(Error::twice("the definition", text, first.name.span, *span));
         }
-        if !events::having(text).is_empty() && !events::NAMES_SINCE_0_3.contains(&text.as_str()) {
+        if events::NAMES_IN_0_3.contains(&text.as_str()) {
             return Err(Error::new(*span, format!("`{text}` is a field of an event")));
         }
     }

@@ -3,7 +3,9 @@
 use seine_model::{EventKind, FieldType};
 
 use super::Trigger;
-use crate::graph::{Value, field};
+use super::statements::Body;
+use crate::graph::{Typed, Value, field};
+use crate::operators::Binary;
 use crate::types::Type;
 
 /// What an `alert` handler has of its own.
@@ -24,30 +26,37 @@ const FIELDS_IN_0_1: [(EventKind, usize); 9] = [
     (EventKind::StreamMatch, 1),
 ];
 
-/// The names that no field had in 0.3.0. A definition written then may have one, and hides the field.
-pub const NAMES_SINCE_0_3: &[&str] = &[
-    "refused_tries",
-    "sent_bytes",
-    "doubtful",
-    "alike_tries",
-    "withdrawn",
-    "reply_seq",
-    "reply_mark",
-    "cut_bytes",
-    "empty",
-    "bare",
-    "explained",
-    "ticket",
-    "offered",
-    "is_answer",
-    "client_packets",
-    "server_packets",
-    "client_bytes",
-    "server_bytes",
-    "duration_ms",
-    "goes_on",
-    "address",
-    "recursive",
+/// The names that fields had in 0.3.0. A definition may have that of any later field, and hides it, so that
+/// a new field breaks no stored rule.
+pub const NAMES_IN_0_3: &[&str] = &[
+    "client",
+    "server",
+    "client_port",
+    "server_port",
+    "proto",
+    "zone",
+    "time",
+    "flow",
+    "answered",
+    "domain",
+    "flags",
+    "followed_up",
+    "from_client",
+    "kind",
+    "late",
+    "length",
+    "name",
+    "password",
+    "port",
+    "query_type",
+    "refused",
+    "registered_domain",
+    "repeated",
+    "routine",
+    "service",
+    "spoofable",
+    "stray",
+    "user",
 ];
 
 #[derive(Clone)]
@@ -124,6 +133,25 @@ pub fn fields(trigger: &Trigger) -> Vec<Field> {
         });
     }
     fields
+}
+
+impl Body<'_> {
+    /// Events differ in which end is their client, so the higher port's comes first.
+    pub fn flow(&mut self) -> Typed {
+        use field::{CLIENT, CLIENT_PORT, FLOW_PORTS, FLOW_SERIAL, SERVER, SERVER_PORT};
+        let (shift, graph) = (self.int((1 << u16::BITS) - 1), &mut self.graph);
+        let [is_lower, is_equal] =
+            [Binary::Less, Binary::Equal].map(|it| graph.binary(it, CLIENT_PORT, SERVER_PORT));
+        let by_address = graph.binary(Binary::AddrLess, CLIENT, SERVER);
+        let is_turned = graph.select(is_equal, by_address, is_lower);
+        // The ports change places in their word.
+        let distance = graph.binary(Binary::Subtract, SERVER_PORT, CLIENT_PORT);
+        let change = graph.binary(Binary::Multiply, distance, shift);
+        let turned_ports = graph.binary(Binary::Add, FLOW_PORTS, change);
+        let words = [[SERVER, CLIENT], [CLIENT, SERVER], [turned_ports, FLOW_PORTS]]
+            .map(|[turned, plain]| graph.select(is_turned, turned, plain));
+        Typed { ty: Type::Flow, words: [&words[..], &[FLOW_SERIAL]].concat() }
+    }
 }
 
 /// The events that have a field of this name.

@@ -75,7 +75,7 @@ pub fn check(
         all(declared.iter().zip(&mut settings).map(|((rule, _), it)| it.follow_params(rule)))?;
     }
 
-    let zoned = !rule_set.zoneless_keys;
+    let (zoned, keys_follow_events) = (!rule_set.zoneless_keys, rule_set.keys_follow_events);
     let lists = &Lists::new(&rule_set.lists, &networks.nat64, rule_set.layout_follows_data);
     let handlers = declared.iter().flat_map(|(rule, _)| &rule.items.handlers);
     let handled = handlers.flat_map(|it| &it.triggers).filter_map(|(trigger, _)| match trigger {
@@ -86,7 +86,8 @@ pub fn check(
     let check_rule = |at: usize, lists: &Lists| {
         let (rule, (file, _)) = declared[at];
         let is_handled = handled.contains(&rule.name.text);
-        let addressing = Addressing { zoned, networks: &networks, lists, is_handled };
+        let addressing =
+            Addressing { zoned, keys_follow_events, networks: &networks, lists, is_handled };
         Rule::check(rule, &settings[at], &file.definitions, &names, addressing)
     };
     let check_rules = || all((0..declared.len()).map(|at| check_rule(at, lists)));
@@ -113,6 +114,8 @@ pub fn check(
 #[derive(Clone, Copy)]
 struct Addressing<'a> {
     zoned: bool,
+    /// As [`RuleSet::keys_follow_events`].
+    keys_follow_events: bool,
     networks: &'a Networks,
     lists: &'a Lists<'a>,
     /// Whether any rule handles this one's alerts.

@@ -39,8 +39,7 @@ impl Body<'_> {
         window_ns: u64,
         span: Span,
     ) -> Value {
-        let (table, trail) = (self.tables.len(), self.trail.clone());
-        self.tables.push(Table {
+        let own = Table {
             name: name.into(),
             span,
             kind,
@@ -49,7 +48,20 @@ impl Body<'_> {
             window_ns,
             keep: None,
             forget: None,
-        });
+        };
+        // One use has the same keys for all events of its handler.
+        let is_same_use = |it: &Table| {
+            it.name == ONCE_A_SECOND
+                && (it.span, it.kind, &it.key) == (own.span, own.kind, &own.key)
+        };
+        let table = match self.shared_tables.iter().position(|&at| is_same_use(&self.tables[at])) {
+            Some(place) => self.shared_tables.remove(place),
+            None => {
+                self.tables.push(own);
+                self.tables.len() - 1
+            }
+        };
+        let trail = self.trail.clone();
         let key = key.words.iter().copied().chain(self.key_suffix).collect();
         self.access(
             Entry { table, key, span, trail },

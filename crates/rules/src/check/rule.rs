@@ -94,6 +94,7 @@ impl Rule {
         }
         let mut handlers: Vec<Handler> = Vec::new();
         for handler in &rule.items.handlers {
+            let first_shared = tables.len();
             for (trigger, span) in &handler.triggers {
                 let trigger = Trigger::check(trigger, constants, rules)?;
                 let nearer = rule.items.handlers.iter().filter(|it| it.depth < handler.depth);
@@ -114,7 +115,7 @@ impl Rule {
                     &handler.body,
                     settings,
                     definitions,
-                    &mut tables,
+                    (&mut tables, first_shared),
                     addressing,
                 )?);
             }

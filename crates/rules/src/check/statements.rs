@@ -34,6 +34,9 @@ pub struct Body<'a> {
     pub is_handled: bool,
     pub by_prefix: Vec<(&'a str, Arc<Lookup>, Value)>,
     pub tables: &'a mut Vec<Table>,
+    pub keys_follow_events: bool,
+    /// The tables that these statements got for other events, and have yet to use for this one.
+    pub shared_tables: Vec<usize>,
     /// What follows the parts of every key: the zone, or nothing.
     pub key_suffix: Option<Value>,
     pub fields: Vec<Field>,
@@ -65,8 +68,8 @@ impl<'a> Body<'a> {
         statements: &[Statement],
         settings: &'a Settings,
         definitions: &'a [Definition],
-        tables: &'a mut Vec<Table>,
-        Addressing { zoned, networks, lists, is_handled }: Addressing<'a>,
+        (tables, first_shared): (&'a mut Vec<Table>, usize),
+        Addressing { zoned, keys_follow_events, networks, lists, is_handled }: Addressing<'a>,
     ) -> Checked<Handler> {
         let mut fields = events::fields(&trigger);
         let is_bare_table =
@@ -80,6 +83,10 @@ impl<'a> Body<'a> {
             is_handled,
             networks,
             by_prefix: settings.by_prefix(),
+            keys_follow_events,
+            shared_tables: Vec::from_iter(
+                (first_shared..tables.len()).filter(|_| !keys_follow_events),
+            ),
             tables,
             key_suffix: zoned.then_some(field::ZONE),
             fields,

@@ -126,6 +126,7 @@ impl Body<'_> {
                 ty,
                 self.graph.add(Node::Unary(Unary::ServiceName, words[0]), Repr::Text),
             )),
+            Some(Field { ty: Type::Flow, .. }) if !self.keys_follow_events => Ok(self.flow()),
             Some(Field { ty, words, .. }) => Ok(Typed { ty, words }),
             None => self.network_field(text).ok_or_else(|| self.unknown_name(name)),
         }

@@ -82,6 +82,7 @@ fn apply_to(
             rules.routes_by_network,
             rules.layout_follows_data,
             rules.skimps_evidence,
+            rules.keys_follow_events,
         )
     };
     let same_meaning = meaning(&new) == meaning(old);
