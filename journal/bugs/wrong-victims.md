@@ -9,6 +9,4 @@
 
 An unproved victim keeps an incident, since an unnamed mirror proves nothing either. The severity that is already stored tells the two kinds apart, so no format changed. A user's rule with no evidence `spoofable` is believed, as before.
 
-**Left.** A forged break-in in an attacker's own name makes its real one at that server a repeat for the rest of the window, so that victim stays `maybe_broken_into`.
-
 **Tests.** `a_break_in_that_anybody_could_make_up_…`, `verdicts/strangers-datagrams-*`, `verdicts/second-subscriber-*` and `verdicts/foreign-host-behind-nat64-*`.

@@ -99,8 +99,8 @@ impl AlertLog {
                     *searching = Some((*caller, Search::Incidents(lister.into(), Some(0))));
                     return false;
                 }
-                Question::BlockList { lasts, after, now } => {
-                    let listing = BlockListing::new(view, *lasts, clocks(now), *after);
+                Question::BlockList { lasts, zone, after, now } => {
+                    let listing = BlockListing::new(view, (*lasts, *zone), clocks(now), *after);
                     *searching = Some((*caller, Search::BlockList(listing)));
                     return false;
                 }

@@ -387,7 +387,8 @@ fn incidents_of_format_6_keep_their_attempts_marks_silences_and_proofs() {
         let listed = view.list(&Default::default(), Default::default(), []).incidents;
         let shown = Vec::from_iter(listed.iter().map(|it| (it.attempts, it.handled, it.returned)));
         assert_eq!(shown, [(150, true, false), (30, false, false), (130, false, true)]);
-        let mut blocked = seine_incidents::BlockListing::new(&view, 1, Default::default(), None);
+        let mut blocked =
+            seine_incidents::BlockListing::new(&view, (1, 0), Default::default(), None);
         while blocked.step(&view) {}
         let blocked = Vec::from_iter(blocked.found.iter().map(|it| it.address.to_string()));
         assert_eq!(blocked, ["203.0.113.7", "203.0.113.8"]);

@@ -121,7 +121,7 @@ fn metadata(alert: &Alert, of_cluster: impl Iterator<Item = Field<'static>>) -> 
         fields.push(one("zone", alert.endpoints.zone.to_string()));
     }
     // The schema allows no empty list under the names that it knows.
-    let shown = alert.evidence.iter().filter(|(name, _)| name != Label::Victim.key());
+    let shown = alert.evidence.iter().filter(|(name, _)| !Label::is_hidden(name));
     for (name, values) in shown.clone().filter(|(_, values)| !values.is_empty()) {
         let is_label = |(other, _): &(String, _)| other.strip_prefix(Label::MARK) == Some(name);
         let name = match RESERVED.contains(&name.as_str()) || shown.clone().any(is_label) {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use seine_model::{Alert, Hosts, SECOND, Time};
+use seine_model::{Alert, Hosts, Label, SECOND, Time};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
@@ -18,7 +18,8 @@ pub enum Actor {
 impl Actor {
     /// The first word of its subject that holds its client.
     pub fn of(alert: &Alert) -> Self {
-        let mut named = alert.subject.split(' ').filter_map(Hosts::read);
+        let mut named =
+            alert.label(Label::Actor).unwrap_or(&alert.subject).split(' ').filter_map(Hosts::read);
         let crowd = || Self::Crowd { rule: alert.rule.clone(), subject: alert.subject.clone() };
         named.find(|hosts| hosts.holds(alert.endpoints.client)).map_or_else(crowd, Self::Hosts)
     }

@@ -21,6 +21,8 @@ pub struct Blocked {
 /// goes by both clocks, so that an entry expires also while packet time stands still.
 pub struct BlockListing {
     lasts: Time,
+    /// A handshake proves an address only within its zone.
+    zone: u32,
     now: Clocks,
     silences: Silences,
     passed: Option<Id>,
@@ -29,9 +31,14 @@ pub struct BlockListing {
 }
 
 impl BlockListing {
-    pub fn new(view: &Incidents, lasts: Time, now: Clocks, after: Option<Id>) -> Self {
+    pub fn new(
+        view: &Incidents,
+        (lasts, zone): (Time, u32),
+        now: Clocks,
+        after: Option<Id>,
+    ) -> Self {
         let silences = Silences::new(view.silences(now.wall));
-        Self { lasts, now, silences, passed: after, found: Vec::new() }
+        Self { lasts, zone, now, silences, passed: after, found: Vec::new() }
     }
 
     /// Returns whether there is more to do.
@@ -47,6 +54,7 @@ impl BlockListing {
             let parts = self.silences.sift(&record);
             if let Some(age) = parts.iter().filter_map(|part| part.proof.as_ref()).map(age).min()
                 && age < self.lasts
+                && record.zone == self.zone
                 && !is_victim(&record.parts)
                 && let Some(address) = routed_host(&record).filter(|it| !view.ours.has(*it))
             {

@@ -70,6 +70,8 @@ pub struct Incident {
     pub broken_into: bool,
     /// Its only break-ins are some that anybody could have made up.
     pub maybe_broken_into: bool,
+    /// A handshake has shown that the client of one of its own alerts did that from its address.
+    pub proved: bool,
     pub severity: u8,
     pub rules: Vec<String>,
     /// The saved ones.
@@ -226,6 +228,7 @@ impl Incident {
             note: record.note.clone(),
             ours: is_ours(&record.actor, parts),
             broken_into,
+            proved: parts.iter().any(|it| it.side == Side::Attacker && it.proof.is_some()),
             maybe_broken_into: !broken_into && is_victim(parts.iter().copied()),
             severity: parts.iter().map(|part| part.severity).min().unwrap_or(0),
             rules,

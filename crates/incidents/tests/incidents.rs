@@ -49,7 +49,7 @@ fn all(view: &Incidents, wall: Time) -> Vec<Incident> {
 }
 
 fn blocked(view: &Incidents, now: Clocks) -> Vec<String> {
-    let mut listing = BlockListing::new(view, HOUR, now, None);
+    let mut listing = BlockListing::new(view, (HOUR, 0), now, None);
     while listing.step(view) {}
     listing.found.iter().map(|it| format!("{} {}", it.address, it.seconds_left)).collect()
 }
@@ -521,4 +521,17 @@ fn a_marks_note_outlasts_a_backup_and_the_next_break_in_but_not_a_reopening() {
     assert_eq!(shown(&view), Some((false, true, kept)));
     view.decide(Decision::Reopen(id(&scan)), HOUR);
     assert_eq!(shown(&view), Some((false, false, None)));
+}
+
+#[test]
+fn an_address_is_blocked_only_in_the_zone_that_has_proved_it() {
+    let mut guessing = alert("guessing", "8.8.8.8", 0);
+    guessing.endpoints.zone = 100;
+    let view = view_of(&[guessing]);
+    let count = |zone| {
+        let mut listing = BlockListing::new(&view, (HOUR, zone), Clocks::default(), None);
+        while listing.step(&view) {}
+        listing.found.len()
+    };
+    assert_eq!([0, 100, 101].map(count), [0, 1, 0]);
 }

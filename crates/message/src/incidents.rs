@@ -18,6 +18,7 @@ pub enum Question {
     },
     BlockList {
         lasts: Time,
+        zone: u32,
         after: Option<Id>,
         now: Time,
     },

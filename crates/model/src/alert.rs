@@ -35,6 +35,8 @@ pub enum Label {
     Tap,
     /// The host of ours that was broken into. Only incidents read it, and no record shows it.
     Victim,
+    /// The subject without its texts, if one of those would pass for the actor. No record shows it either.
+    Actor,
 }
 
 impl Label {
@@ -42,7 +44,11 @@ impl Label {
     pub const MARK: char = '@';
 
     pub fn key(self) -> &'static str {
-        ["@direction", "@network", "@client_ports", "@tap", "@victim"][self as usize]
+        ["@direction", "@network", "@client_ports", "@tap", "@victim", "@actor"][self as usize]
+    }
+
+    pub fn is_hidden(key: &str) -> bool {
+        [Self::Victim, Self::Actor].into_iter().any(|it| it.key() == key)
     }
 }
 

@@ -48,13 +48,13 @@ impl Desk {
     pub fn block_list(
         &mut self,
         rules: &RuleSet,
-        lasts: Time,
+        (lasts, zone): (Time, u32),
         now: Time,
     ) -> Result<Vec<Blocked>, Error> {
         let mut all: Vec<Blocked> = Vec::new();
         loop {
             let after = all.last().map(|last| last.incident);
-            match self.ask(Question::BlockList { lasts, after, now })? {
+            match self.ask(Question::BlockList { lasts, zone, after, now })? {
                 Answer::BlockList(page) if page.is_empty() => break,
                 Answer::BlockList(page) => all.extend(page),
                 _ => return Err(unexpected()),

@@ -64,6 +64,23 @@ impl Type {
         }
     }
 
+    /// Prints only the addresses and prefixes of the value at the front of `words`, each before a space.
+    pub fn print_hosts(
+        &self,
+        words: &mut impl Iterator<Item = Word>,
+        texts: &Texts,
+        out: &mut String,
+    ) {
+        match self {
+            Self::Tuple(parts) => parts.iter().for_each(|it| it.print_hosts(words, texts, out)),
+            Self::Addr | Self::Prefix => {
+                self.print(words, texts, out);
+                out.push(' ');
+            }
+            _ => _ = words.nth(self.reprs().len() - 1),
+        }
+    }
+
     /// Prints the value at the front of `words`. A tuple's parts are joined by one space.
     pub fn print(&self, words: &mut impl Iterator<Item = Word>, texts: &Texts, out: &mut String) {
         if let Self::Tuple(parts) = self {

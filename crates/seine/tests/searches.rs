@@ -91,7 +91,7 @@ fn each_flag_finds_its_flows_and_each_answer_states_its_coverage() {
         # Evidence from flow records. All times are UTC.
         # Host: 10.0.0.1
         # Records: 2, answered: 1, destinations: 1
-        # The source of a flow that was not an answered TCP connection may be forged.
+        # A record proves no address, even if answered: a packet, or all inside a tunnel, may be forged.
         # Coverage: 80.00% of 2027-01-04 12:00:00 to 2027-01-04 12:50:00 UTC.
         #   The history has reached 2027-01-04 12:50:00; flows that were open then may show up to 5 minutes later.
         #   Gap from 2027-01-04 12:20:00 to 2027-01-04 12:30:00: frames were refused or lost.

@@ -54,12 +54,19 @@ impl<'a> Evidence<'a> {
             (String::new(), self.filter);
         writeln!(text, "Evidence from flow records. All times are UTC.")?;
         if let Some(incident) = self.incident.cloned().map(ShownIncident::from) {
+            let is_proved = incident.proved || incident.broken_into;
             let ShownIncident { id, rules, attempts, first_seen, last_seen, .. } = incident;
             let rules = rules.join(", ");
             writeln!(
                 text,
                 "Incident {id}: {rules}; attempts: {attempts}, from {first_seen} to {last_seen}"
             )?;
+            text.push_str(match is_proved {
+                true => "Proved: one of its alerts rests on a whole handshake.\n",
+                false => {
+                    "NOT PROVED: its addresses may be spoofed, or others may have done this.\n"
+                }
+            });
         }
         let parts = [
             host.map(|it| format!("Host: {it}")),
@@ -94,7 +101,7 @@ impl<'a> Evidence<'a> {
         }
         writeln!(
             text,
-            "The source of a flow that was not an answered TCP connection may be forged."
+            "A record proves no address, even if answered: a packet, or all inside a tunnel, may be forged."
         )?;
         let mut covered = self.findings.covered.clone();
         covered.narrow(0..self.rest_from.unwrap_or(Time::MAX));

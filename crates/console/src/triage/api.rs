@@ -22,7 +22,7 @@ const DEFAULT_TOP: usize = 1_000;
 
 pub(crate) enum Request {
     Incidents(Selection, Period),
-    BlockList(BlockFormat, Time),
+    BlockList(BlockFormat, (Time, u32)),
     Silences,
     AddSilence(NewSilence),
     /// With its reason.
@@ -79,7 +79,11 @@ impl Request {
             ("GET", "/api/blocklist") => |given| {
                 let lasts =
                     given.take("for", read_duration)?.unwrap_or(read_duration(DEFAULT_BLOCK_FOR)?);
-                Ok(Self::BlockList(given.take("format", str::parse)?.unwrap_or_default(), lasts))
+                let zone = given.take("zone", str::parse)?.unwrap_or(0);
+                Ok(Self::BlockList(
+                    given.take("format", str::parse)?.unwrap_or_default(),
+                    (lasts, zone),
+                ))
             },
             ("POST", "/api/incidents/handle") => |given| {
                 let why = given.take("why", str::parse)?.unwrap_or_default();
@@ -122,10 +126,10 @@ impl Request {
                     &json!({ "incidents": incidents, "total": total, "severe": severe, "plot": plot }),
                 )
             }
-            Self::BlockList(format, lasts) => {
+            Self::BlockList(format, wanted) => {
                 let (_, rules) =
                     Client::connect(access, Patience::silent(ELECTED_WITHIN))?.newest_rules()?;
-                reply(TEXT, format.print(&desk.block_list(&rules, lasts, now)?))
+                reply(TEXT, format.print(&desk.block_list(&rules, wanted, now)?))
             }
             Self::Silences => {
                 json(&Vec::from_iter(desk.silences()?.into_iter().map(ShownSilence::from)))

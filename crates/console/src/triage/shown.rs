@@ -30,6 +30,7 @@ pub struct ShownIncident {
     #[serde(default)]
     pub broken_into: bool,
     pub maybe_broken_into: bool,
+    pub proved: bool,
     pub handled_by: Option<String>,
     pub handled_at: Option<String>,
     pub handled_why: Option<String>,
@@ -63,6 +64,7 @@ impl From<Incident> for ShownIncident {
             ours: incident.ours,
             broken_into: incident.broken_into,
             maybe_broken_into: incident.maybe_broken_into,
+            proved: incident.proved,
             handled_by: incident.note.as_ref().map(|note| note.by.clone()),
             handled_at: incident.note.as_ref().map(|note| eve_timestamp(note.at)),
             handled_why: incident.note.map(|note| note.why).filter(|why| !why.is_empty()),

@@ -23,12 +23,16 @@ pub struct Args {
     /// How long an address stays after its last such alert
     #[arg(long = "for", value_name = "DURATION", value_parser = read_duration, default_value = DEFAULT_BLOCK_FOR)]
     lasts: Time,
+
+    /// With --zones, the VLAN or tunnel id whose list to print, since an address is proved only within its zone
+    #[arg(long, value_name = "ID", default_value_t = 0)]
+    zone: u32,
 }
 
-pub fn run(Args { cluster, format, lasts }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { cluster, format, lasts, zone }: Args) -> anyhow::Result<ExitCode> {
     let mut client = cluster.client()?;
     let (_, rules) = client.newest_rules()?;
-    let list = cluster.desk()?.block_list(&rules, lasts, client.status()?.saved_ns)?;
+    let list = cluster.desk()?.block_list(&rules, (lasts, zone), client.status()?.saved_ns)?;
     if !Networks::are_given(&rules) {
         eprintln!(
             "warning: your own addresses may be listed; name them with `seine rules apply --network`"
