@@ -8,6 +8,8 @@ Sparing every busy resolver would have needed no more bytes. But one query would
 
 **Cost.** While a list is loaded, ingress ships a response up to its last alias or referral. Not measured.
 
+**The first version hid two look-ups,** which a tester found. A listed domain's referral to its own server excused the host that had asked for it, and of several queries in one segment only the last was judged.
+
 **Left.** A resolver that has the referral in its cache is named when it looks up a listed name server again.
 
-**Tests.** `resolvers::` in `detect/tests/everyday`, and `verdicts/resolver-is-named-*`.
+**Tests.** `resolvers::` in `detect/tests/everyday`, and `verdicts/resolver-is-named-*`, `referral-excuses-*` and `pipelined-query-*`.

@@ -79,26 +79,32 @@ pub struct Datagram {
     notes: Notes,
 }
 
-/// They are saved as one number, of which earlier formats have only the low half.
+/// They are saved as one number, of which earlier formats have only the low bits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(from = "u64", into = "u64")]
 struct Notes {
     memory_bytes: u32,
     first_splice: Option<u16>,
+    fragments: u16,
 }
+
+const FRAGMENTS_AT: u32 = 49;
 
 impl From<u64> for Notes {
     fn from(saved: u64) -> Self {
         Self {
             memory_bytes: saved as u32,
-            first_splice: (saved >> 32).checked_sub(1).map(|at| at as u16),
+            first_splice: ((saved % (1 << FRAGMENTS_AT)) >> 32).checked_sub(1).map(|at| at as u16),
+            fragments: (saved >> FRAGMENTS_AT) as u16,
         }
     }
 }
 
 impl From<Notes> for u64 {
-    fn from(Notes { memory_bytes, first_splice }: Notes) -> Self {
-        first_splice.map_or(0, |at| u64::from(at) + 1) << 32 | u64::from(memory_bytes)
+    fn from(Notes { memory_bytes, first_splice, fragments }: Notes) -> Self {
+        u64::from(fragments) << FRAGMENTS_AT
+            | first_splice.map_or(0, |at| u64::from(at) + 1) << 32
+            | u64::from(memory_bytes)
     }
 }
 
@@ -174,6 +180,11 @@ impl Datagram {
         self.notes.first_splice
     }
 
+    /// Those that have brought new bytes.
+    pub fn fragments(&self) -> u16 {
+        self.notes.fragments
+    }
+
     fn note_splice(&mut self, at: u32) {
         self.notes.first_splice = Some(self.notes.first_splice.unwrap_or(u16::MAX).min(at as u16));
     }
@@ -203,6 +214,8 @@ impl Datagram {
             holes.extend((at < hole_end).then(|| (at, hole_end - at)));
             at = at.max(resume);
         }
+        let most = (u64::MAX >> FRAGMENTS_AT) as u16;
+        self.notes.fragments = (self.notes.fragments + u16::from(!holes.is_empty())).min(most);
         for (at, len) in holes {
             let cuts = [at, at + len].into_iter().filter(|cut| ![start, end].contains(cut));
             cuts.for_each(|cut| self.note_splice(cut));
@@ -274,7 +287,11 @@ impl Defragmenter {
             len: None,
             head: Piece::default(),
             pieces: VecDeque::new(),
-            notes: Notes { memory_bytes: DATAGRAM_OVERHEAD_BYTES as u32, first_splice: None },
+            notes: Notes {
+                memory_bytes: DATAGRAM_OVERHEAD_BYTES as u32,
+                first_splice: None,
+                fragments: 0,
+            },
         });
         datagram.add(packet, fragment);
         if datagram.len.is_some_and(|len| datagram.head.len >= len) {

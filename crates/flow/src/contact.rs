@@ -119,13 +119,13 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
         flow.state &= !bit::UNANSWERED;
         let bare = has_handshake && !packet.has_data;
         if !flow.has(bit::DUE) {
-            self.event(opener, made(answered, bare));
+            self.event(opener, self.made(answered, bare));
         } else if self.is_stray() {
             // A connection that is met in mid-stream says nothing of how its client fares.
             self.flow.state &= !bit::DUE;
         } else if !self.config.delays_contacts {
             self.flow.state &= !bit::DUE;
-            self.event(opener, made(answered, bare));
+            self.event(opener, self.made(answered, bare));
         } else if bare {
             self.flow.state |= bit::BARE;
         }
@@ -158,7 +158,7 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
             self.flow.state &= !bit::BARE;
         }
         let verdict = match is_awaited(&self.flow) | self.flow.has_failed() {
-            false => made(answered, bare),
+            false => self.made(answered, bare),
             true => EventData::ContactMissed {
                 stray: self.is_stray(),
                 refused,
@@ -182,9 +182,13 @@ impl<S: FnMut(Side, EventData<'static>, bool)> Life<'_, S> {
     fn is_stray(&self) -> bool {
         !self.flow.has(HANDSHAKE) & !self.flow.has_failed() & (self.proto == proto::TCP)
     }
-}
 
-/// The history fills in the rest.
-fn made(answered: bool, bare: bool) -> EventData<'static> {
-    EventData::ContactMade { answered, late: false, stray: false, bare }
+    /// The history fills in the rest.
+    #[inline(always)]
+    fn made(&self, answered: bool, bare: bool) -> EventData<'static> {
+        let closed = self
+            .flow
+            .has(bit::CLOSED | of(Side::Low, bit::FINISHED) | of(Side::High, bit::FINISHED));
+        EventData::ContactMade { answered, late: false, stray: false, bare, closed }
+    }
 }

@@ -112,7 +112,7 @@ impl History {
             *routine = memories.find_or_add(account, now, Some(REACHED), ROUTINE).is_some();
         }
         match &mut event.data {
-            EventData::ContactMade { answered, late, stray, bare } => {
+            EventData::ContactMade { answered, late, stray, bare, .. } => {
                 let (service, life) = (memories.service(ends), limits.contact * KNOWN_FOR);
                 let known = memories.find_or_add(service, now, Some(REACHED), life);
                 let is_new = known.is_none_or(|mut known| {
@@ -157,7 +157,7 @@ impl History {
                     || !*stray && !*repeated && acquaintance::excuses(memories, ends, now);
                 true
             }
-            EventData::TryRepeated { explained } => {
+            EventData::TryRepeated { explained, .. } | EventData::StrayAnswer { explained, .. } => {
                 *explained = acquaintance::exists(memories, ends, now);
                 true
             }

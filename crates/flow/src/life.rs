@@ -22,6 +22,9 @@ pub const PINGS: u8 = ECHO_REQUEST | ECHO_REQUEST_V6;
 pub const CONTROL: u8 = tcp::SYN | tcp::RST | tcp::FIN;
 pub const UNSETTLED: u16 = bit::PENDING | bit::UNANSWERED | bit::CLOSED;
 
+/// The history and the packet's turn fill it in.
+const STRAY_ANSWER: EventData = EventData::StrayAnswer { explained: false, packets: 1 };
+
 /// All that [`Life::packet`] knows of a packet.
 #[derive(Clone, Copy, Debug)]
 pub struct Input {
@@ -118,6 +121,9 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
             }
         } else if segment == Some(Segment::Reset) && flags & (tcp::SYN | tcp::FIN) == 0 {
             // No host sends a RST with a SYN or a FIN for a connection that it does not know.
+            if is_forgotten {
+                self.event(sender, STRAY_ANSWER);
+            }
             return self.effects |= effect::ENDS;
         } else {
             self.start(packet, segment);
@@ -136,7 +142,10 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
         let client = self.flow.client();
         self.event(client, EventData::Packet { from_client: sender == client, flags, length: 0 });
         if self.effects & effect::STARTS == 0 && self.repeats_try(packet, segment) {
-            self.event(sender, EventData::TryRepeated { explained: false });
+            self.event(sender, EventData::TryRepeated { explained: false, packets: 1 });
+        }
+        if is_answer(packet, segment) && !self.flow.has(of(!sender, bit::SENT)) {
+            self.event(sender, STRAY_ANSWER);
         }
         if is_first_reply && segment.is_none() {
             self.event(sender, EventData::FlowJoined { flags });
@@ -187,7 +196,12 @@ impl<'a, S: FnMut(Side, EventData<'static>, bool)> Life<'a, S> {
     #[inline(always)]
     fn repeats_try(&self, packet: Input, segment: Option<Segment>) -> bool {
         match packet.proto {
-            proto::TCP => segment == Some(Segment::Syn),
+            proto::TCP if segment == Some(Segment::Syn) => true,
+            proto::TCP => {
+                segment != Some(Segment::Reset)
+                    && self.flow.has(bit::CLOSED)
+                    && self.flow.has_no_handshake()
+            }
             proto::ICMP => packet.flags == ECHO_REQUEST,
             proto::ICMPV6 => packet.flags == ECHO_REQUEST_V6,
             _ => !self.flow.has(of(!packet.sender, bit::SENT)),
@@ -337,6 +351,16 @@ pub fn take_back_close(flow: &mut Flow, before: u16, deadline: Time) {
     if !contact::is_undecided(before) && before != bit::HAS_CONNECTION {
         let undone = closing | bit::UNANSWERED;
         (flow.state, flow.deadline) = (flow.state & !undone | before & undone, deadline);
+    }
+}
+
+/// Whether a host sends such a packet only in answer to another.
+#[inline(always)]
+fn is_answer(packet: Input, segment: Option<Segment>) -> bool {
+    match packet.proto {
+        proto::ICMP => packet.flags != ECHO_REQUEST,
+        proto::ICMPV6 => packet.flags != ECHO_REQUEST_V6,
+        _ => matches!(segment, Some(Segment::SynAck | Segment::Reset)),
     }
 }
 

@@ -236,10 +236,11 @@ impl Plan {
         let (until, never) = (until.unwrap_or(0), until.map_or(mark::SENDERS, |_| 0));
         let (Limits { other_idle, tcp_idle, .. }, renewals) =
             (config.limits, !0 << config.renewal_bits);
-        let (pings, tries) = match config.wants(EventKind::TryRepeated) {
-            true => (PINGS.into(), mark::SENDERS),
-            false => (0, 0),
-        };
+        let (pings, tries) =
+            match config.wants(EventKind::TryRepeated) | config.wants(EventKind::StrayAnswer) {
+                true => (PINGS.into(), mark::SENDERS),
+                false => (0, 0),
+            };
         let lull = |idle, ages, stirring: u16, one_way: u16| {
             let stirring = stirring | mark::TURNS_ROUND | never;
             // An unanswered flow may be tried through ever new tunnels.

@@ -355,10 +355,8 @@ impl Turns<'_> {
             self.counts.one_way_flows += 1;
             // Or another tap's copy of this packet would be its first repeat.
             if self.config.wants(EventKind::TryRepeated) {
-                (self.is_of_first_source)(
-                    &Ends(&ends()).endpoints(sender(arrival)),
-                    arrival.stamp(),
-                );
+                let ends = Ends(&ends()).endpoints(sender(arrival));
+                (self.is_of_first_source)(&ends, arrival.stamp());
             }
         }
         (flow.state, flow.deadline) = (step.state, step.deadline);
@@ -369,6 +367,11 @@ impl Turns<'_> {
         self.handshakes.at(arrival.source).whole += u64::from(step.has(effect::COMPLETES));
         if step.has(effect::SPEAKS) {
             self.speak(&ends(), arrival, step.case, [old.serial, flow.serial]);
+        }
+        if arrival.has(REASSEMBLED) && step.has(effect::STARTS) && !is_tcp {
+            let data =
+                EventData::TryRepeated { explained: false, packets: self.packets(arrival) - 1 };
+            self.tell(flow, arrival, sender(arrival), data);
         }
         if step.has(effect::RELEASES) {
             match old.deadline > arrival.time {
@@ -429,6 +432,14 @@ impl Turns<'_> {
         }
     }
 
+    /// How many it was on the wire.
+    fn packets(&self, arrival: &Arrival) -> u16 {
+        match arrival.has(REASSEMBLED) {
+            true => self.datagrams[arrival.detail as usize].0.fragments().max(1),
+            false => 1,
+        }
+    }
+
     /// Takes a step again the long way, for its events. `serials` are those before it and after it.
     #[inline(never)]
     fn speak(&mut self, ends: &Endpoints, arrival: &Arrival, case: Case, serials: [u32; 2]) {
@@ -438,6 +449,7 @@ impl Turns<'_> {
             true if arrival.has(mark::BODY) => arrival.sketch(ends, self.bodies).len,
             true => arrival.detail,
         };
+        let on_wire = self.packets(arrival);
         let say = |client, mut data: EventData<'static>, is_new| {
             if let EventData::Packet { length, .. } = &mut data {
                 if arrival.seen_bytes.is_some() {
@@ -447,10 +459,13 @@ impl Turns<'_> {
             }
             let (moment, endpoints) =
                 (Moment::of_packet(arrival.stamp()), Ends(ends).endpoints(client));
-            if data.kind() == EventKind::TryRepeated
-                && !(self.is_of_first_source)(&endpoints, arrival.stamp())
+            if let EventData::TryRepeated { packets, .. } | EventData::StrayAnswer { packets, .. } =
+                &mut data
             {
-                return;
+                if !(self.is_of_first_source)(&endpoints, arrival.stamp()) {
+                    return;
+                }
+                *packets = on_wire;
             }
             (self.emit)(&mut Event {
                 moment,

@@ -26,6 +26,7 @@ declare_events! {
         late: bool = "if it takes back a miss",
         stray: bool = "if that miss was stray",
         bare: bool = "if no data has followed its handshake yet",
+        closed: bool = "if an end has sent a FIN or a RST by then",
     }
     ContactMissed "contact_missed" "a try comes to nothing, at a service that the client has not just reached" {
         stray: bool = "if it was a TCP segment with no handshake",
@@ -197,13 +198,17 @@ declare_events! {
         recursive: bool = "if the client asked for recursion, as no resolver does that asks a name's own servers",
     }
     SynMarked "syn_marked" "a SYN starts a flow, and its sequence number is the last 32 bits of its server's address" {}
-    TryRepeated "try_repeated" "a flow's later packet is a SYN or a ping, or is of neither TCP nor ICMP and has had no answer. Its sender is the client." {
+    TryRepeated "try_repeated" "a flow's later packet is a SYN or a ping, follows the close of a TCP flow with no handshake, or is of neither TCP nor ICMP and has had no answer. So is a first one in fragments. Its sender is the client." {
         explained: bool = "if the two hosts have just talked",
+        packets: u16 = "that it came in, but for a flow's first",
     }
-    ServiceDatagram "service_datagram" "a UDP datagram passes to or from the port of a [service that can amplify](protocols.md#requests-and-answers-over-udp). That end is the client." {
+    ServiceDatagram "service_datagram" "a UDP datagram passes to or from the port of a [service that can amplify](protocols.md#requests-and-answers-over-udp), or is its answer from another port. That end is the client." {
         from_client: bool,
         length: u32 = "of the payload",
         answered: bool = "if both sides have sent",
+        service_port: u16,
+        sealed: bool = "if it looks like ciphertext, and is no message of DNS",
+        ending: u32 = "a number for the last bytes of a request to port 161, or 0",
     }
     AnswerWithheld "answer_withheld" "an `answer_due` is withheld because the answer may be lost" {}
     DnsReferred "dns_referred" "each name that a DNS response leads on to: an alias's target, or a referral's server" {
@@ -211,6 +216,11 @@ declare_events! {
         target: &'a [u8],
         recursive: bool,
     }
+    StrayAnswer "stray_answer" "a RST, a SYN-ACK or ICMP other than a ping goes to a side that has sent nothing in that flow. Its sender is the client." {
+        explained: bool = "if the two hosts have just talked",
+        packets: u16 = "that it came in",
+    }
+    MailBegun "mail_begun" "a client of SMTP sends STARTTLS, or begins a mail in the clear" { starttls: bool }
 }
 
 impl EventKind {

@@ -9,7 +9,7 @@ const NEEDED_WITH: [(&[EventKind], &[EventKind]); 5] = {
     let contacts = &[ContactMade, ContactMissed, ContactLost, PortAnnounced, PortClosed];
     [
         (contacts, contacts),
-        (&[TryRepeated], contacts),
+        (&[TryRepeated, StrayAnswer], contacts),
         (&[AnswerWithheld], &[AnswerDue]),
         (contacts, &[GroupAnswered, NoticeSent]),
         (

@@ -13,15 +13,7 @@ use crate::registry::Sides;
 use crate::signature::{Prefilter, probe};
 use crate::thinning::Kept;
 use crate::unreachable::{QUOTE_BYTES, closed_port};
-use crate::{Context, Conversation, Finding, Notes, PasswordKey, Probe, Service};
-
-/// The services over UDP whose answers can be many times their requests: QOTD, chargen, DNS, the port mapper,
-/// NTP, NetBIOS, SNMP, CLDAP, SLP, RIP, SQL Server's browser, SSDP, Apple's remote desktop, WS-Discovery, mDNS,
-/// Ubiquiti's discovery, memcached and Dahua's discovery.
-const AMPLIFYING_PORTS: [u16; 18] = [
-    17, 19, 53, 111, 123, 137, 161, 389, 427, 520, 1434, 1900, 3283, 3702, 5353, 10001, 11211,
-    37810,
-];
+use crate::{Context, Conversation, Finding, Notes, PasswordKey, Probe, Service, amplifiers};
 
 /// The readers that one rule set needs.
 #[derive(Debug)]
@@ -107,7 +99,7 @@ impl Readers {
         let searches_streams = pattern_ports.clone().next().is_some();
         let udp = services.services().flat_map(|service| &service.registration().udp);
         let datagram_ports = udp.flat_map(|udp| udp.ports).chain(ports_of(proto::UDP));
-        let measured = AMPLIFYING_PORTS.iter().filter(|_| wanted.has(EventKind::ServiceDatagram));
+        let measured = amplifiers::PORTS.iter().filter(|_| wanted.has(EventKind::ServiceDatagram));
         Self {
             wanted,
             services,
@@ -204,13 +196,18 @@ impl Readers {
     #[inline(always)]
     pub fn measures(&self, packet: &Packet) -> bool {
         self.wanted.has(EventKind::ServiceDatagram)
-            && self.can_amplify(packet.src_port) | self.can_amplify(packet.dst_port)
+            && self.measured_ports.has(packet.src_port)
+                | self.measured_ports.has(packet.dst_port)
+                | amplifiers::answering(packet.payload).is_some()
     }
 
-    /// It is false for all ports unless some rule asks.
+    /// The ports of the services that a [measured](Self::measures) datagram is of, and whether each has sent it.
     #[inline(always)]
-    pub fn can_amplify(&self, port: u16) -> bool {
-        self.measured_ports.has(port)
+    pub fn amplifiers(&self, packet: &Packet) -> impl Iterator<Item = (u16, bool)> + use<> {
+        let [from, to] =
+            [packet.src_port, packet.dst_port].map(|it| self.measured_ports.has(it).then_some(it));
+        let from = from.or_else(|| amplifiers::answering(packet.payload));
+        from.map(|port| (port, true)).into_iter().chain(to.map(|port| (port, false)))
     }
 
     pub(crate) fn searches_datagrams(&self) -> bool {
@@ -336,6 +333,9 @@ impl Readers {
             return true;
         }
         let mut is_read = self.measures(packet);
+        if is_read {
+            amplifiers::keep(packet, kept);
+        }
         self.for_each_of_datagram(packet, |_, udp| {
             (udp.keep)(packet.payload, self.wanted, kept);
             is_read = true;

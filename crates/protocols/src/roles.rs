@@ -37,6 +37,7 @@ impl Roles {
             EventKind::GroupAsked,
             EventKind::GroupAnswered,
             EventKind::NoticeSent,
+            EventKind::ServiceDatagram,
         ],
         tcp: None,
         udp: Some(Udp {
@@ -44,7 +45,7 @@ impl Roles {
                 DHCP, NTP, NETBIOS, IKE, DHCP_V6, RADIUS, ACCOUNTING, SSDP, GTP_C, GTP_U, STUN,
                 MDNS, LLMNR, PFCP,
             ],
-            may_have: |_, _| false,
+            may_have: crate::amplifiers::may_start_answer,
             probe: |datagram| {
                 (datagram.from_port | datagram.to_port)
                     && kinds(datagram.ports, datagram.payload).any(|it| datagram.wanted.has(it.0))

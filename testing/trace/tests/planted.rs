@@ -278,7 +278,8 @@ fn our_honest_hosts_are_named_by_rules_that_excuse_nothing() {
     let edits = [
         ("accepts_mail[client] or encrypted_to[client].count >= 5", "false"),
         ("bytes.lower(length * FAIR_GAIN)", ""),
-        ("lengths.count >= 3", "false"),
+        ("2 * max(in_clear[client].count, tried.count - fresh[client].count)", "threshold"),
+        ("kinds.count >= 3", "false"),
         ("not is_answered[server, client, name]", "false"),
         ("is_stream and (explained or", "false and (explained or"),
         ("and is_one_way[client]", "and false"),

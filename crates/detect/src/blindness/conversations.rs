@@ -40,8 +40,13 @@ fn a_server_that_is_heard_alone_is_no_unseen_one() {
             proto: proto::TCP,
             ..Default::default()
         };
-        let data =
-            EventData::ContactMade { answered: false, late: false, stray: false, bare: false };
+        let data = EventData::ContactMade {
+            answered: false,
+            late: false,
+            stray: false,
+            bare: false,
+            closed: false,
+        };
         let mut all = Conversations::default();
         all.note(&Event {
             moment: Default::default(),

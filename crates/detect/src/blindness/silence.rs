@@ -69,7 +69,7 @@ impl Silence {
                 rests_on_silence(proto).then_some((Missing::Answer, limits.linger))?
             }
             E::FlowRepeated { answered } => (!answered).then_some((Missing::Answer, limits.linger))?,
-            E::TunnelProbed { .. } => (Missing::Answer, limits.linger),
+            E::TunnelProbed { .. } | E::StrayAnswer { .. } => (Missing::Answer, limits.linger),
             // What a service sends is weighed against the requests that were seen.
             E::ServiceDatagram { from_client, .. } => {
                 from_client.then_some((Missing::Answer, limits.linger))?
@@ -104,6 +104,7 @@ impl Silence {
             | E::TlsHello { .. }
             | E::QuicHello { .. }
             | E::HttpRequest { .. }
+            | E::MailBegun { .. }
             | E::GroupAsked { .. }
             | E::GroupAnswered { .. }
             | E::NoticeSent {}

@@ -219,7 +219,8 @@ fn a_checkpoint_of_version_2_stays_blind_for_every_source() {
 fn a_stream_is_no_repeated_try_while_its_answers_may_be_lost() {
     let loss = Loss { source: Some(1), spot: BlindSpot::of_all(0..20 * SECOND) };
     let counts = |proto, time| {
-        let mut event = timeout(EventData::TryRepeated { explained: false }, 9, (time, 0));
+        let mut event =
+            timeout(EventData::TryRepeated { explained: false, packets: 1 }, 9, (time, 0));
         (event.moment.time, event.endpoints.proto) = (time, proto);
         passes(&mut with(&[loss], &two_sources()), &event)
     };

@@ -4,10 +4,12 @@ use std::net::IpAddr;
 
 use fastrand::Rng;
 use seine_model::proto;
-use seine_model::tcp::{ACK, SYN};
+use seine_model::tcp::{ACK, RST, SYN};
 use seine_rules::Networks;
 
-use crate::scene::{End, HANDSHAKE, NOBODY, Scene, TALK, addr, after, ip, tcp, udp};
+use crate::scene::{
+    DOWN, End, HANDSHAKE, NOBODY, Scene, Step, TALK, UP, addr, after, ip, tcp, udp,
+};
 
 const OTHER_PROTOCOL: u8 = 253;
 
@@ -117,6 +119,7 @@ fn a_beacon_is_named_through_jitter_bursts_and_a_missed_call() {
             scene.named() == [format!("beacon {bot}")]
         };
         assert!(named(10_000, 0, 1) && named(60_000, 15, 5) && named(300_000, 10, 1));
+
         assert!(!named(60_000, 70, 1) && !named(60_000, 0, 6) && !named(3_000, 0, 1));
     });
 }
@@ -172,4 +175,201 @@ fn a_packet_that_several_taps_show_counts_once() {
             assert_eq!(named(too_few * 3 / 2, frames), [format!("{rule} {ours}")]);
         }
     });
+}
+
+#[test]
+fn floods_of_answers_fragments_and_wrapped_tries_are_named() {
+    const GRE: u8 = 47;
+    in_each_family(|scene, bot, victim| {
+        let (named, rng) = ([format!("flood_source {bot}")], &mut Rng::with_seed(1));
+        let (icmp, kinds) =
+            if bot.is_ipv4() { (proto::ICMP, [0, 3]) } else { (proto::ICMPV6, [129, 1]) };
+        for kind in kinds {
+            assert_eq!(
+                with_flood(&scene, 12, || ip(bot, victim, icmp, &[kind, 0, 0, 0, 0, 0, 0, 0])),
+                named
+            );
+        }
+        for (flags, ports) in
+            [(RST, 1_024..65_535), (SYN | ACK, 1_024..65_535), (SYN | ACK, 80..81)]
+        {
+            let segment = || tcp((bot, rng.u16(ports.clone())), (victim, 80), (1, 1), flags, b"");
+            assert_eq!(with_flood(&scene, 12, segment), named);
+        }
+        let ends = [(bot, 4_000), (victim, 80)];
+        let mut in_turn =
+            [tcp(ends[0], ends[1], (1, 1), ACK, b""), tcp(ends[1], ends[0], (1, 0), RST, b"")]
+                .into_iter()
+                .cycle();
+        assert_eq!(with_flood(&scene, 6, || in_turn.next().unwrap()), named);
+        let mut anybody = || (after(addr("11.0.0.0"), rng.u32(..1 << 28)), rng.u16(40_000..));
+        let wrapped = || {
+            ip(bot, victim, GRE, &[&[0, 0, 8, 0], &udp(anybody(), anybody(), b"xx")[..]].concat())
+        };
+        assert_eq!(with_flood(&scene, 3, wrapped), named);
+        // A datagram in 40 fragments, from one port or from a new one each time.
+        for step in (0..2).filter(|_| bot.is_ipv4()) {
+            let mut fragments = (0_u32..).map(|nth| {
+                let (id, place) = ((nth / 40) as u16 + 1, (nth % 40) as u16);
+                let whole = udp((bot, 4_000 + id * step), (victim, 7_777), &[1; 312]);
+                let mut part =
+                    ip(bot, victim, proto::UDP, &whole[20 + 8 * usize::from(place)..][..8]);
+                let words = [id, place | u16::from(place < 39) << 13].map(u16::to_be_bytes);
+                part[4..8].copy_from_slice(words.as_flattened());
+                part
+            });
+            assert_eq!(with_flood(&scene, 3, || fragments.next().unwrap()), named);
+        }
+    });
+}
+
+#[test]
+fn a_host_that_is_flooded_is_not_named_for_its_answers() {
+    in_each_family(|scene, ours, theirs| {
+        let (icmp, kind) = if ours.is_ipv4() { (proto::ICMP, 3) } else { (proto::ICMPV6, 1) };
+        let error = ip(ours, theirs, icmp, &[kind, 1, 0, 0, 0, 0, 0, 0]);
+        let mut in_turn = [udp((theirs, 4_000), (ours, 9_000), b"xx"), error].into_iter().cycle();
+        assert_eq!(with_flood(&scene, 24, || in_turn.next().unwrap()), NOBODY);
+        // Another tap stamps each answer before its SYN.
+        let mut halves = (1_024..=u16::MAX).flat_map(|port| {
+            let ends = [(theirs, port), (ours, 80)];
+            [tcp(ends[1], ends[0], (5, 2), SYN | ACK, b""), tcp(ends[0], ends[1], (1, 0), SYN, b"")]
+        });
+        assert_eq!(with_flood(&scene, 24, || halves.next().unwrap()), NOBODY);
+    });
+}
+
+/// An asker and one of our hosts send a datagram in turn, 300 times. Each is made from its number.
+fn exchanging(
+    scene: &Scene,
+    ends: [End; 2],
+    mut payload: impl FnMut(usize) -> Vec<u8>,
+) -> Vec<String> {
+    let mut scene = scene.clone();
+    for nth in 0..600 {
+        scene.at(nth as u32 * 10, udp(ends[nth % 2], ends[1 - nth % 2], &payload(nth)));
+    }
+    scene.named()
+}
+
+#[test]
+fn ciphertext_is_no_amplification_unless_a_forger_may_have_chosen_it() {
+    in_each_family(|scene, ours, theirs| {
+        let (named, mut rng) = ([format!("amplifier {ours}")], Rng::with_seed(1));
+        let mut random = |len| Vec::from_iter((0..len).map(|_| rng.u8(..)));
+        for port in [53, 123, 161, 389, 37_810] {
+            let ends = [(theirs, 50_000), (ours, port)];
+            assert_eq!(
+                exchanging(&scene, ends, |nth| random([48, 1_400][nth % 2])),
+                NOBODY,
+                "{port}"
+            );
+        }
+        let ends = |port| [(theirs, 80), (ours, port)];
+        let plain = |nth| if nth % 2 == 0 { random(48) } else { vec![0xd7; 1_400] };
+        assert_eq!(exchanging(&scene, ends(123), plain), named);
+        let odd_name = [&[60][..], &random(60), &[0, 0, 1, 0, 1]].concat();
+        let message = |nth: usize| {
+            let header = [7, [0x100, 0x8180][nth % 2], 1, 0, 0, 0].map(u16::to_be_bytes);
+            [header.as_flattened(), &odd_name, &vec![0; nth % 2 * 1_300]].concat()
+        };
+        assert_eq!(exchanging(&scene, ends(53), message), named);
+    });
+}
+
+#[test]
+fn a_host_that_spoke_first_is_an_amplifier_only_for_like_requests() {
+    in_each_family(|mut scene, ours, theirs| {
+        let ends = [(ours, 37_810), (theirs, 5_201)];
+        let upload = |first| {
+            move |nth| {
+                vec![
+                    0;
+                    if nth % 2 == 0 {
+                        1_400
+                    } else if nth == 1 {
+                        first
+                    } else {
+                        20
+                    }
+                ]
+            }
+        };
+        assert_eq!(exchanging(&scene, ends, upload(4)), NOBODY);
+        assert_eq!(exchanging(&scene, ends, upload(20)), [format!("amplifier {ours}")]);
+        scene.at(0, udp(ends[0], ends[1], b"9876")).at(20, udp(ends[1], ends[0], b"6789"));
+        (30..1_000).for_each(|ms| _ = scene.at(ms, udp(ends[0], ends[1], &[0; 1_400])));
+        assert_eq!(scene.named(), NOBODY);
+    });
+}
+
+#[test]
+fn answers_from_another_port_count_only_for_a_request() {
+    in_each_family(|scene, ours, theirs| {
+        for (port, start) in [(1_900, b"HTTP/"), (3_702, b"<?xml")] {
+            let named = |asked_port| {
+                let (mut scene, answer) = (scene.clone(), [start, &[b'a'; 1_200][..]].concat());
+                for nth in 0..300 {
+                    scene.at(nth * 10, udp((theirs, 80), (ours, asked_port), b"ask"));
+                    scene.at(nth * 10 + 1, udp((ours, 40_000 + nth as u16), (theirs, 80), &answer));
+                }
+                scene.named()
+            };
+            assert_eq!([named(port), named(port + 1)], [vec![format!("amplifier {ours}")], vec![]]);
+        }
+    });
+}
+
+#[test]
+fn a_sender_has_time_to_encrypt_but_must_do_so() {
+    let greeting: [Step; 3] = [
+        (DOWN, ACK, b"220 mx ESMTP\r\n"),
+        (UP, ACK, b"EHLO a\r\n"),
+        (DOWN, ACK, b"250 STARTTLS\r\n"),
+    ];
+    let ask = |reply| [(UP, ACK, &b"STARTTLS\r\n"[..]), (DOWN, ACK, reply)];
+    let mail: [Step; 1] = [(UP, ACK, b"MAIL FROM:<a@b.example>\r\n")];
+    in_each_family(|scene, ours, theirs| {
+        let named = |steps: &[Step], greets_after_ms, is_one_way: bool| {
+            let mut scene = scene.clone();
+            for call in 0..60 {
+                let when = |nth| 100 * call + 5 * nth + greets_after_ms * u32::from(nth > 2);
+                let mut steps = [&HANDSHAKE, &greeting, steps].concat();
+                steps.extend(&TALK[2..]);
+                scene.connect_at(when, (ours, 3_000), (after(theirs, call), 25), &[&steps]);
+            }
+            let from_us =
+                |frame: &[u8]| [100, 0x20].contains(&frame[if ours.is_ipv4() { 12 } else { 8 }]);
+            // Seen one way, a burst of calls that all wait for their greetings is a scan too.
+            scene.rules.settings.push(("address_scan.enabled".into(), "false".into()));
+            scene.named_on(&[("tap", &|_, frame| !is_one_way || from_us(frame))], None)
+        };
+        for greets_after_ms in [0, 20_000] {
+            for is_one_way in [false, true] {
+                let named = |steps: &[Step]| named(steps, greets_after_ms, is_one_way);
+                assert_eq!(named(&ask(b"220 Go\r\n")), NOBODY);
+                for steps in [&mail[..], &[&ask(b"454 No\r\n")[..], &mail].concat()] {
+                    assert_eq!(
+                        named(steps),
+                        [format!("spam_bot {ours}")],
+                        "{greets_after_ms} {is_one_way}"
+                    );
+                }
+            }
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "it names nobody")]
+fn known_issue_a_flood_of_fragments_that_never_complete_is_missed() {
+    let (mut scene, mut id) = (Scene::new(), 0_u16);
+    scene.rules.settings.extend(Networks::network("homes=100.64.0.0/10"));
+    let named = with_flood(&scene, 12, || {
+        let mut later = ip(addr("100.64.0.7"), addr("203.0.113.1"), proto::UDP, &[1; 64]);
+        id += 1;
+        later[4..8].copy_from_slice([id, 185].map(u16::to_be_bytes).as_flattened());
+        later
+    });
+    assert!(!named.is_empty(), "it names nobody");
 }

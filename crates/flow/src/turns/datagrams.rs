@@ -1,7 +1,7 @@
 //! Takes a UDP datagram that has a body. It is put together once, for its digest and for its readers.
 
 use seine_model::{Arrival, Event, EventData, Fingerprint, Moment, Packet};
-use seine_protocols::{Claims, Finding};
+use seine_protocols::{Claims, Finding, amplifiers};
 
 use super::{Step, Turns, awaiting_answers, sender};
 use crate::contact;
@@ -51,13 +51,19 @@ impl Turns<'_> {
     #[inline(never)]
     fn measure(&mut self, flow: &Flow, arrival: &Arrival, packet: &Packet) {
         let (sender, length) = (sender(arrival), packet.len);
-        let answered = flow.has(of(!sender, bit::SENT));
-        for (port, service) in [(packet.src_port, sender), (packet.dst_port, !sender)] {
-            if self.config.readers().can_amplify(port) {
-                let from_client = service == sender;
-                let data = EventData::ServiceDatagram { from_client, length, answered };
-                self.tell(flow, arrival, service, data);
-            }
+        let (answered, sealed) =
+            (flow.has(of(!sender, bit::SENT)), amplifiers::is_sealed(packet.payload));
+        let ending = amplifiers::ending(packet);
+        for (service_port, from_client) in self.config.readers().amplifiers(packet) {
+            let data = EventData::ServiceDatagram {
+                from_client,
+                length,
+                answered,
+                service_port,
+                sealed,
+                ending,
+            };
+            self.tell(flow, arrival, if from_client { sender } else { !sender }, data);
         }
     }
 

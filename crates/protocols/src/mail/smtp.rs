@@ -2,15 +2,15 @@
 
 use std::mem::discriminant;
 
-use seine_model::Time;
+use seine_model::{EventData, EventKind, Time};
 use serde::{Deserialize, Serialize};
 
 use super::blames_credentials;
 use crate::commands::{Argument, Command, Commands, Grammar, Shape, grammar};
 use crate::credentials::Credentials;
-use crate::encrypted::{LOGINS_AND_SESSIONS, Limits};
+use crate::encrypted::Limits;
 use crate::lines::number;
-use crate::protocol::{Context, Emit, Need, Registration, Segment, Tcp, take};
+use crate::protocol::{Context, Emit, Finding, Need, Registration, Segment, Tcp, take};
 use crate::replies::{self, Replies, Reply};
 use crate::sasl::Sasl;
 use crate::starttls::{Cleartext, Next, StartTls};
@@ -28,7 +28,13 @@ pub(crate) type Smtp = StartTls<Session>;
 impl Smtp {
     pub const REGISTRATION: Registration = Registration {
         name: "smtp",
-        events: LOGINS_AND_SESSIONS,
+        events: &[
+            EventKind::LoginFailed,
+            EventKind::LoginSucceeded,
+            EventKind::ShortSession,
+            EventKind::LongSession,
+            EventKind::MailBegun,
+        ],
         tcp: Some(Tcp { ports: &[25, 587], probe, ..Tcp::TEXT }),
         udp: None,
     };
@@ -174,6 +180,10 @@ impl Cleartext for Session {
             _ => (GRAMMAR, None),
         };
         if let Some(command) = self.commands.next(bytes, grammar, context.key, sasl) {
+            if let verb @ ("STARTTLS" | "MAIL") = command.verb {
+                let data = EventData::MailBegun { starttls: verb == "STARTTLS" };
+                emit(Finding { data, from_client });
+            }
             self.line(command);
         }
         Next::Cleartext

@@ -62,6 +62,7 @@ pub fn needs(patterns: &[Pattern]) -> Needs {
             UdpMessage,
             HttpRequest,
             DnsResolved,
+            MailBegun,
         ]
         .contains(kind)
     };
