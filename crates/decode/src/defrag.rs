@@ -333,8 +333,9 @@ impl Defragmenter {
         self.datagrams.get(key)
     }
 
-    pub fn holds_any_of(&self, direction: Key) -> bool {
-        self.datagrams.range(direction..=Key { id: u32::MAX, ..direction }).next().is_some()
+    /// How many datagrams it holds between the ends of a key, up to `most`.
+    pub fn count_of_direction(&self, key: Key, most: usize) -> usize {
+        self.datagrams.range(key.direction()..=Key { id: u32::MAX, ..key }).take(most).count()
     }
 
     /// The datagrams that [`Self::push`] has held since before `time`, and whose IDs a sender that
@@ -354,8 +355,8 @@ impl Defragmenter {
         next.filter(|(_, it)| it.expires.saturating_sub(LIFETIME) < time).map(|it| *it.0).collect()
     }
 
-    pub fn oldest_first(&self) -> impl Iterator<Item = &Datagram> {
-        self.by_expiry.iter().filter_map(|(_, key)| self.get(key))
+    pub fn oldest_first(&self) -> impl ExactSizeIterator<Item = &Key> {
+        self.by_expiry.iter().map(|(_, key)| key)
     }
 
     pub fn insert(&mut self, datagram: Datagram) {

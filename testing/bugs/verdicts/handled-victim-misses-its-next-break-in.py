@@ -13,7 +13,9 @@ GUESSER, SERVER = "203.0.113.7", "100.64.0.9"
 
 
 def break_in(t, user, port):
-    frames = guesses(t, GUESSER, SERVER, user, 12, first_port=port) + login(t + 13, GUESSER, port + 99, SERVER, user, "right", True)
+    frames = guesses(t, GUESSER, SERVER, user, 12, first_port=port) + login(
+        t + 13, GUESSER, port + 99, SERVER, user, "right", True
+    )
     must(cli("ingest", "-r", pcap(user + ".pcap", frames), "--wait"))
 
 

@@ -16,9 +16,13 @@ def body():
     cap, host, is_resolver = capture(), addr("100.64.1.10"), "resolver" in sys.argv
     if is_resolver:
         datagram(cap, 0, addr("100.64.1.11"), host, 40000, 53, query(1, "x.test"))
-        datagram(cap, 0.01, host, addr("100.64.1.11"), 53, 40000, response(1, "x.test", [record("x.test", 1, b"\1" * 4)]))
+        datagram(
+            cap, 0.01, host, addr("100.64.1.11"), 53, 40000, response(1, "x.test", [record("x.test", 1, b"\1" * 4)])
+        )
     queries = [len(it).to_bytes(2, "big") + it for it in (query(7, name, recursive=is_resolver) for name in NAMES)]
-    cap.talk(5, host, addr("192.0.2.2"), 40000, 53, [(True, it) for it in (queries if CONTROL else [b"".join(queries)])])
+    cap.talk(
+        5, host, addr("192.0.2.2"), 40000, 53, [(True, it) for it in (queries if CONTROL else [b"".join(queries)])]
+    )
     cap.talk(20, host, addr("192.0.2.3"), 40001, 80, [])
     found = named(cap.close(), *OURS, *feed(*NAMES))
     return (missed := [it for it in NAMES if not any(it in a[2] for a in found)]) and f"no alert for {missed}"

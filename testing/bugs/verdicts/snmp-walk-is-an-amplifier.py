@@ -30,7 +30,9 @@ def body():
     frames = []
     for i, index in enumerate(range(200, 16000, 50)):
         rows = [row(index + 1 + k, ber(0x46, b"\1" * 7)) for k in range(50)]
-        frames += [(T0 + i / 20, udp("203.0.113.7", "100.64.0.9", 50000, 161, message(0xA5, i, 50, [row(index, b"\5\0")])))]
+        frames += [
+            (T0 + i / 20, udp("203.0.113.7", "100.64.0.9", 50000, 161, message(0xA5, i, 50, [row(index, b"\5\0")])))
+        ]
         frames += [(T0 + i / 20 + 0.01, udp("100.64.0.9", "203.0.113.7", 161, 50000, message(0xA2, i, 0, rows)))]
     must(cli("ingest", "-r", pcap("a.pcap", frames), "--wait"))
     return [meta(a, "summary") for a in saved()]

@@ -31,7 +31,7 @@ impl Leftovers {
     /// Counts a fragment that is about to be held. Its direction's datagrams from before the returned time are leftovers.
     pub fn count(&mut self, key: Key, now: Time, held: &Defragmenter) -> Time {
         let direction = key.direction();
-        if !held.holds_any_of(direction) {
+        if held.count_of_direction(direction, 1) == 0 {
             return 0;
         }
         self.changed.note(direction, self.rounds.contains_key(&direction));
@@ -47,7 +47,7 @@ impl Leftovers {
     /// Takes the key of a datagram that is held no more.
     pub fn release(&mut self, key: Key, held: &Defragmenter) {
         let direction = key.direction();
-        if self.rounds.contains_key(&direction) && !held.holds_any_of(direction) {
+        if self.rounds.contains_key(&direction) && held.count_of_direction(direction, 1) == 0 {
             self.rounds.remove(&direction);
             self.changed.note(direction, true);
         }

@@ -1,7 +1,9 @@
 //! The per-source stage that the reference and ingress share.
 
+mod crowd;
 mod leftovers;
 mod saved;
+mod siege;
 mod tunnel_fragments;
 mod unopened;
 

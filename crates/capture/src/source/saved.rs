@@ -79,7 +79,9 @@ impl Source {
             return Vec::new();
         }
         self.saved_clock = Some(self.clock);
-        let head = encode(&(VERSION, self.clock, &self.counts));
+        // Earlier releases pass over what follows the counts.
+        let mut head = encode(&(VERSION, self.clock, &self.counts));
+        head.extend(self.fragments.siege.iter().flat_map(encode));
         let mut changes = vec![(vec![HEAD], Some(head))];
         let TunnelFragments { datagrams, opened, changed, .. } = &mut self.fragments;
         changes.extend(changed.take(DATAGRAM, |key| Some((datagrams.get(key)?, opened.get(key)))));
@@ -96,8 +98,11 @@ impl Source {
             match key.split_first() {
                 Some((&HEAD, [])) => match postcard::take_from_bytes(value)? {
                     // Version 1 has two more numbers at its end, both about SSH.
-                    (1..=VERSION, head) => {
-                        (source.clock, source.counts) = postcard::from_bytes(head)?
+                    (version @ 1..=VERSION, mut head) => {
+                        ((source.clock, source.counts), head) = postcard::take_from_bytes(head)?;
+                        if version == VERSION && !head.is_empty() {
+                            source.fragments.siege = Some(postcard::from_bytes(head)?);
+                        }
                     }
                     (version, _) => return Err(ResumeError::Version(version)),
                 },

@@ -8,10 +8,12 @@
 use std::collections::BTreeMap;
 
 use seine_decode::{Datagram, Defragmenter, Key, tunnel};
-use seine_model::{Packet, SECOND, Time};
+use seine_model::{Fragment, Packet, SECOND, Time};
 
+use super::crowd::{Kind, crowding};
 use super::leftovers::Leftovers;
 use super::saved::Changed;
+use super::siege::Siege;
 use crate::{Counts, Undecoded, Zones};
 
 /// Longer than one of a card's queues runs ahead of another.
@@ -28,6 +30,7 @@ pub struct TunnelFragments {
     pub opened: BTreeMap<Key, u16>,
     pub changed: Changed<Key>,
     pub leftovers: Leftovers,
+    pub siege: Option<Siege>,
     /// What the last packet from a reassembled tunnel borrows.
     payload: Vec<u8>,
 }
@@ -47,17 +50,25 @@ impl TunnelFragments {
         while let Some(fragment) = packet.fragment.filter(|_| tunnel::is_possible(&packet)) {
             let key = Key::of(&packet, fragment);
             self.make_room(stamp.time, zones, counts);
+            let payload = if is_reassembled { &self.payload } else { packet.payload };
             let is_held = self.datagrams.get(&key).is_some();
-            self.changed.note(key, is_held);
-            let overtaken_before = self.leftovers.count(key, stamp.time, &self.datagrams);
-            if !is_held {
-                let before = overtaken_before.min(stamp.time.saturating_sub(PATIENCE));
-                self.free_next_ids(key, before, zones, counts);
+            let is_barred = !is_held
+                && self.siege.as_ref().is_some_and(|siege| {
+                    let kind = kind_of_first(&Packet { payload, ..packet }, fragment, zones);
+                    siege.bars(kind, [packet.src, packet.dst], stamp.time)
+                });
+            if is_barred && fragment.offset_bytes > 0 {
+                break;
+            } else if !is_barred {
+                self.note_arrival(key, is_held, stamp.time, zones, counts);
             }
             let payload = if is_reassembled { &self.payload } else { packet.payload };
             let piece = Packet { payload, ..packet };
             let shown = |start: &Datagram| shown_bytes(start, depth, zones);
-            let whole = self.datagrams.push(&piece);
+            let mut passing = Defragmenter::default();
+            let datagrams = if is_barred { &mut passing } else { &mut self.datagrams };
+            let whole = datagrams.push(&piece);
+            let datagrams = if is_barred { &passing } else { &self.datagrams };
             let seen = if whole.is_some() {
                 self.opened.remove(&key)
             } else {
@@ -65,8 +76,11 @@ impl TunnelFragments {
             };
             self.leftovers.release(key, &self.datagrams);
             let mut alone = Defragmenter::default();
-            let (datagram, seen_bytes) = match (&whole, self.datagrams.get(&key)) {
-                (Some(whole), _) if whole.is_tunnel(zones) => (Some(whole), seen),
+            let (datagram, seen_bytes) = match (&whole, datagrams.get(&key)) {
+                (Some(whole), _) if whole.is_tunnel(zones) => {
+                    self.siege.iter_mut().for_each(|it| it.note_completed(whole));
+                    (Some(whole), seen)
+                }
                 (None, Some(held)) if held.is_tunnel(zones) => {
                     // A further first fragment is a copy, or its ID has come round.
                     if seen.is_some() && fragment.offset_bytes == 0 {
@@ -74,7 +88,8 @@ impl TunnelFragments {
                     }
                     let start = if seen.is_some() { alone.get(&key) } else { Some(held) };
                     let bytes = start.and_then(shown);
-                    self.opened.extend(seen.or(bytes).map(|bytes| (key, bytes)));
+                    self.opened.extend(seen.or(bytes).filter(|_| !is_barred).map(|it| (key, it)));
+                    counts.incomplete_tunnel_datagrams += u64::from(is_barred);
                     (start.filter(|_| bytes.is_some()), None)
                 }
                 _ => break,
@@ -88,6 +103,27 @@ impl TunnelFragments {
                 (Packet { stamp, payload: &[], tcp_header, birthmark, seen_bytes, ..inner }, true);
         }
         Ok(Some(if is_reassembled { Packet { payload: &self.payload, ..packet } } else { packet }))
+    }
+
+    /// Takes a fragment that is about to be held.
+    fn note_arrival(
+        &mut self,
+        key: Key,
+        is_held: bool,
+        now: Time,
+        zones: Zones,
+        counts: &mut Counts,
+    ) {
+        self.changed.note(key, is_held);
+        let overtaken_before = self.leftovers.count(key, now, &self.datagrams);
+        if !is_held {
+            self.free_next_ids(
+                key,
+                overtaken_before.min(now.saturating_sub(PATIENCE)),
+                zones,
+                counts,
+            );
+        }
     }
 
     /// A busy tunnel goes through all IDs in seconds, and a leftover would join the wrong datagram.
@@ -105,11 +141,14 @@ impl TunnelFragments {
         {
             self.give_up(&oldest, zones, counts);
         }
+        self.siege.take_if(|it| it.is_over(now));
         if self.datagrams.memory_bytes() > MAX_HELD_BYTES {
-            for key in crowding(&self.datagrams, zones) {
-                if self.datagrams.memory_bytes() > MAX_HELD_BYTES - FREED_BYTES
-                    && let Some(datagram) = self.datagrams.remove(&key)
-                {
+            let excess = self.datagrams.memory_bytes() - (MAX_HELD_BYTES - FREED_BYTES);
+            for key in crowding(&self.datagrams, excess, zones) {
+                if let Some(datagram) = self.datagrams.remove(&key) {
+                    self.siege
+                        .get_or_insert_default()
+                        .note_given_up(Kind::of(&datagram, zones), now);
                     self.give_up(&datagram, zones, counts);
                 }
             }
@@ -132,32 +171,12 @@ fn shown_bytes(start: &Datagram, mut depth: u8, zones: Zones) -> Option<u16> {
     (depth > outside && inner.fragment.is_none()).then_some(inner.payload.len() as u16)
 }
 
-/// The datagrams that take the room, oldest first, so that a flood pushes out its own. They are of
-/// the heaviest kind (tunnel, plain or not yet known), and within that of the sender, the receiver and the
-/// senders' size that have most of it.
-fn crowding(datagrams: &Defragmenter, zones: Zones) -> Vec<Key> {
-    let all = Vec::from_iter(datagrams.oldest_first());
-    let kind = heaviest(&all, |datagram| (datagram.has_start(), datagram.is_tunnel(zones)));
-    let crowd = most_of(most_of(kind, Datagram::sender), Datagram::receiver);
-    // A flood's forged senders each hold about as many.
-    let mut held = BTreeMap::<_, usize>::new();
-    crowd.iter().for_each(|datagram| *held.entry(datagram.sender()).or_default() += 1);
-    let crowd = most_of(crowd, |datagram| held[&datagram.sender()].ilog2());
-    crowd.into_iter().map(Datagram::key).collect()
-}
-
-/// The heaviest group if that has most of them, or else all.
-fn most_of<G: Ord>(all: Vec<&Datagram>, group: impl Fn(&Datagram) -> G) -> Vec<&Datagram> {
-    let members = heaviest(&all, group);
-    if bytes(&members) > bytes(&all) / 2 { members } else { all }
-}
-
-fn heaviest<'a, G: Ord>(all: &[&'a Datagram], group: impl Fn(&Datagram) -> G) -> Vec<&'a Datagram> {
-    let mut groups = BTreeMap::<G, Vec<_>>::new();
-    all.iter().for_each(|&datagram| groups.entry(group(datagram)).or_default().push(datagram));
-    groups.into_values().max_by_key(|members| bytes(members)).unwrap_or_default()
-}
-
-fn bytes(datagrams: &[&Datagram]) -> usize {
-    datagrams.iter().map(|datagram| datagram.memory_bytes()).sum()
+/// That of the datagram which has only this fragment.
+fn kind_of_first(packet: &Packet, fragment: Fragment, zones: Zones) -> Kind {
+    if fragment.offset_bytes > 0 {
+        return Kind::Unknown;
+    }
+    let mut alone = Defragmenter::default();
+    alone.push(packet);
+    alone.get(&Key::of(packet, fragment)).map_or(Kind::Plain, |it| Kind::of(it, zones))
 }

@@ -1,5 +1,7 @@
 //! Plain fragments, and those of tunnels.
 
+use std::collections::BTreeMap;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use seine_capture::{Source, Undecoded};
@@ -300,6 +302,40 @@ fn a_flood_spares_the_fragments_of_another_kind_or_sender() {
         }
         let inner = accept(&mut source, SECOND, &honest[1 - early]);
         assert_eq!(inner.map(|packet| packet.src), Some(CLIENT), "{part} {senders} {early}");
+    }
+}
+
+#[test]
+fn a_fast_flood_is_mostly_not_held_and_a_tunnel_beside_it_is_put_together() {
+    const RATE: u64 = 200_000;
+    let (plain, tunnel) = (ipv4(17, &udp(9, 53, &[0; 200])), vxlan(1, &ipv4(99, &[0; 200])));
+    let honest = |id| fragments(&vxlan(1, &ipv4(99, &data())), id, 256);
+    for (flood, part) in [(&plain, 0), (&plain, 1), (&tunnel, 0)] {
+        let (mut forged, mut saved) = (fragments(flood, 0, 128).swap_remove(part), BTreeMap::new());
+        let (mut source, mut changes) = (Source::resume(Default::default(), &saved).unwrap(), 0);
+        for nth in 0..2 * RATE {
+            let now = nth * SECOND / RATE;
+            forged[12..16].copy_from_slice(&(1 << 24 | nth as u32).to_be_bytes());
+            accept(&mut source, now, &forged);
+            if nth % 1_000 != 0 {
+                continue;
+            }
+            // It looks like the flood until its rest comes.
+            let parts = honest((nth / 1_000) as u16);
+            accept(&mut source, now, &parts[part]);
+            assert_eq!(accept(&mut source, now, &parts[1 - part]).unwrap().src, CLIENT, "{nth}");
+            for (key, value) in source.take_changes() {
+                changes += u64::from(nth > RATE);
+                match value {
+                    Some(value) => saved.insert(key, value),
+                    None => saved.remove(&key),
+                };
+            }
+            if nth == RATE * 3 / 2 {
+                source = Source::resume(Default::default(), &saved).unwrap();
+            }
+        }
+        assert!(changes < RATE / 4, "{changes}");
     }
 }
 
