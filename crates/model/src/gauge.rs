@@ -39,6 +39,18 @@ pub enum Note<'a> {
     },
     /// An IP length that a word cannot hold.
     Length(u32),
+    /// The start of a hello or a request that goes on, and has shown no name yet.
+    Unfinished(Opening),
+    /// What looks like a name in a later segment of one. Only the flow can tell that from a body's text.
+    LateName(Opening, &'a [u8]),
+    /// Some others in a row, as [`Note::join`] writes them.
+    Several(&'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Opening {
+    Hello,
+    Request,
 }
 
 /// Those of a burst's first arrivals. The others have none.
@@ -124,12 +136,25 @@ fn hash(packet: &Packet) -> u32 {
     (said ^ said >> 12 ^ said >> 24 ^ u32::from(packet.flags) << 4) & 0xfff
 }
 
-impl Note<'_> {
+impl<'a> Note<'a> {
     #[inline(never)]
     fn put(self, word: u32, out: &mut Vec<u8>) {
+        out.extend_from_slice(&(word | HAS_NOTE).to_le_bytes());
+        self.write(out);
+    }
+
+    /// Adds it to the bytes of [`Self::Several`], if those have room.
+    pub fn join(self, several: &mut Vec<u8>) {
+        let before = several.len();
+        self.write(several);
+        if several.len() > u8::MAX.into() {
+            several.truncate(before);
+        }
+    }
+
+    fn write(self, out: &mut Vec<u8>) {
         let mut put = |kind: u8, bytes: &[u8]| {
             let bytes = &bytes[..bytes.len().min(u8::MAX.into())];
-            out.extend_from_slice(&(word | HAS_NOTE).to_le_bytes());
             out.extend_from_slice(&[kind, bytes.len() as u8]);
             out.extend_from_slice(bytes);
         };
@@ -143,7 +168,39 @@ impl Note<'_> {
                 put(4, [[proto, flags], from.to_le_bytes(), to.to_le_bytes()].as_flattened())
             }
             Self::Length(len) => put(5, &len.to_le_bytes()),
+            Self::Unfinished(opening) => put(8 + opening as u8, &[]),
+            Self::LateName(opening, name) => put(10 + opening as u8, name),
+            Self::Several(notes) => put(12, notes),
         }
+    }
+
+    fn read(bytes: &'a [u8]) -> Option<Self> {
+        let opening = |kind: u8| [Opening::Hello, Opening::Request][usize::from(kind % 2)];
+        Some(match *bytes {
+            [1, _, ref name @ ..] => Self::DnsName(name),
+            [2, _, ref name @ ..] => Self::TlsName(name),
+            [3, _, ref name @ ..] => Self::HttpName(name),
+            [4, _, proto, flags, a, b, c, d] => {
+                Self::Head { proto, flags, ports: [[a, b], [c, d]].map(u16::from_le_bytes) }
+            }
+            [5, _, a, b, c, d] => Self::Length(u32::from_le_bytes([a, b, c, d])),
+            [6, _, ref excerpt @ ..] => Self::QuicPart(excerpt),
+            [7, _, ref answer @ ..] => Self::DnsAnswer(answer),
+            [kind @ (8 | 9), _] => Self::Unfinished(opening(kind)),
+            [kind @ (10 | 11), _, ref name @ ..] => Self::LateName(opening(kind), name),
+            [12, _, ref notes @ ..] => Self::Several(notes),
+            _ => return None,
+        })
+    }
+
+    /// The notes that it joins, or else itself.
+    pub fn parts(self) -> impl Iterator<Item = Self> {
+        let (own, mut rest) = match self {
+            Self::Several(notes) => (None, notes),
+            _ => (Some(self), &[][..]),
+        };
+        let next = move || Self::read(rest.split_off(..2 + usize::from(*rest.get(1)?))?);
+        own.into_iter().chain(std::iter::from_fn(next))
     }
 }
 
@@ -194,18 +251,7 @@ impl Gauges {
     }
 
     pub fn note(&self, gauge: Gauge) -> Option<Note<'_>> {
-        Some(match *self.bytes_of_note(gauge) {
-            [1, _, ref name @ ..] => Note::DnsName(name),
-            [2, _, ref name @ ..] => Note::TlsName(name),
-            [3, _, ref name @ ..] => Note::HttpName(name),
-            [4, _, proto, flags, a, b, c, d] => {
-                Note::Head { proto, flags, ports: [[a, b], [c, d]].map(u16::from_le_bytes) }
-            }
-            [5, _, a, b, c, d] => Note::Length(u32::from_le_bytes([a, b, c, d])),
-            [6, _, ref excerpt @ ..] => Note::QuicPart(excerpt),
-            [7, _, ref answer @ ..] => Note::DnsAnswer(answer),
-            _ => return None,
-        })
+        Note::read(self.bytes_of_note(gauge))
     }
 
     #[inline]

@@ -4,13 +4,13 @@
 use std::hint::select_unpredictable;
 
 use seine_decode::transport;
-use seine_model::{Gauge, Note, Packet, proto};
+use seine_model::{Gauge, Note, Opening, Packet, proto};
 
-use crate::thinning::is_upload;
-use crate::{Excerpt, dns, http, quic, tls};
+use crate::{Excerpt, dns, http, is_download, quic, tls};
 
 const DNS_PORT: u16 = 53;
-/// The last segment of a long hello is shorter than this, and most of an upload's are not.
+const HTTPS_PORT: u16 = 443;
+/// An Initial of QUIC is no shorter.
 const FULL_BYTES: usize = 1200;
 
 #[inline(always)]
@@ -18,7 +18,8 @@ pub fn put_gauge(packet: &Packet, out: &mut Vec<u8>) {
     let start = *packet.payload.first_chunk().unwrap_or(&[0; 3]);
     let is_text = start.iter().fold(true, |all, byte| all & byte.is_ascii_uppercase());
     let is_hello = (start[0] == 22) & (start[1] == 3);
-    let may_go_on = (1..FULL_BYTES).contains(&packet.payload.len()) & (start[0] != 23);
+    let may_go_on =
+        !packet.payload.is_empty() & (start != [23, 3, 3]) & (packet.src_port != HTTPS_PORT);
     let is_tcp = packet.proto == proto::TCP;
     let is_dns = (packet.dst_port == DNS_PORT) | (packet.src_port == DNS_PORT);
     let may_be_initial = (packet.payload.len() >= FULL_BYTES) & quic::may_start(start[0]);
@@ -47,38 +48,78 @@ fn of_excerpt(bytes: &[u8]) -> Option<Note<'_>> {
 
 #[inline(never)]
 fn put_noted(packet: &Packet, out: &mut Vec<u8>) {
-    let (payload, ports) = (packet.payload, [packet.src_port, packet.dst_port]);
-    let (mut room, answer, excerpt);
-    let note = match (packet.fragment, packet.proto) {
-        (Some(fragment), _) if fragment.offset_bytes > 0 => None,
-        (Some(_), _) => transport::of_first_fragment(packet).map(|whole| {
-            let Packet { proto, flags, src_port, dst_port, .. } = whole;
-            Note::Head { proto, flags, ports: [src_port, dst_port] }
-        }),
-        _ if ports.contains(&DNS_PORT) => {
-            let message = payload.get(if packet.proto == proto::TCP { 2 } else { 0 }..);
-            let [from_port, to_port] = ports.map(|port| message.filter(|_| port == DNS_PORT));
-            (room, answer) = (dns::Name::new(), from_port.and_then(dns::answer));
-            let asked = to_port.and_then(|it| dns::name_asked(it, &mut room)).map(Note::DnsName);
-            asked
-                .or(answer.as_ref().map(|it| Note::DnsAnswer(it.bytes())))
-                .or_else(|| of_segment(packet))
+    let start = out.len();
+    // Nearly all packets have one note at most, which needs no copy.
+    let mut several = Vec::new();
+    let mut take = |note: Note| {
+        if out.len() == start {
+            return Gauge::put(packet, Some(note), out);
+        } else if several.is_empty() {
+            several.extend_from_slice(&out[start + Gauge::LEAST_BYTES..]);
         }
-        (None, proto::UDP) => {
-            excerpt = quic::is_initial(ports, payload).then(|| quic::Opening::brief(payload));
-            excerpt.as_ref().and_then(|it| of_excerpt(&it.excerpt))
-        }
-        _ => of_segment(packet),
+        note.join(&mut several);
     };
-    Gauge::put(packet, note, out);
+    match packet.fragment {
+        None => find_notes(packet, &mut take),
+        Some(fragment) if fragment.offset_bytes > 0 => {}
+        Some(_) => {
+            if let Some(whole) = transport::of_first_fragment(packet) {
+                let Packet { proto, flags, src_port, dst_port, .. } = whole;
+                take(Note::Head { proto, flags, ports: [src_port, dst_port] });
+                find_notes(&whole, &mut take);
+            }
+        }
+    }
+    if out.len() == start {
+        Gauge::put(packet, None, out);
+    } else if (1..=u8::MAX.into()).contains(&several.len()) {
+        out.truncate(start);
+        Gauge::put(packet, Some(Note::Several(&several)), out);
+    }
 }
 
 #[inline]
-fn of_segment<'a>(packet: &Packet<'a>) -> Option<Note<'a>> {
-    let payload = Some(packet.payload).filter(|_| packet.proto == proto::TCP)?;
-    http::host_asked(payload, packet.dst_port).map(Note::HttpName).or_else(|| {
-        let is_upload = || is_upload([packet.src_port, packet.dst_port]);
-        let may_show = tls::starts_hello(payload).unwrap_or_else(is_upload);
-        may_show.then(|| tls::first_name(payload)).flatten().map(Note::TlsName)
+fn find_notes(packet: &Packet, take: &mut impl FnMut(Note)) {
+    let (payload, ports) = (packet.payload, [packet.src_port, packet.dst_port]);
+    let mut take_message = |message: &[u8]| {
+        let [from_port, to_port] = ports.map(|port| Some(message).filter(|_| port == DNS_PORT));
+        let (mut room, answer) = (dns::Name::new(), from_port.and_then(dns::answer));
+        let asked = to_port.and_then(|it| dns::name_asked(it, &mut room)).map(Note::DnsName);
+        asked.or(answer.as_ref().map(|it| Note::DnsAnswer(it.bytes()))).map(&mut *take)
+    };
+    match (packet.proto, ports.contains(&DNS_PORT)) {
+        (proto::TCP, false) => of_segment(packet).into_iter().for_each(take),
+        (proto::TCP, true) => {
+            let (mut rest, mut has_any) = (payload, false);
+            while let Some((len, messages)) = rest.split_first_chunk() {
+                let len = usize::from(u16::from_be_bytes(*len)).min(messages.len());
+                has_any |= take_message(&messages[..len]).is_some();
+                rest = if len < dns::HEADER_BYTES { &[] } else { &messages[len..] };
+            }
+            // Its length, or half of that, may have had a segment of its own.
+            let bare = [0, 1].into_iter().filter_map(|at| payload.get(at..));
+            if !has_any
+                && bare.filter(|it| dns::has_one_question(it)).find_map(take_message).is_none()
+            {
+                of_segment(packet).into_iter().for_each(take);
+            }
+        }
+        (proto::UDP, true) => _ = take_message(payload),
+        (proto::UDP, false) if quic::is_initial(ports, payload) => {
+            of_excerpt(&quic::Opening::brief(payload).excerpt).into_iter().for_each(take);
+        }
+        _ => {}
+    }
+}
+
+#[inline]
+fn of_segment<'a>(&Packet { payload, src_port, dst_port, .. }: &Packet<'a>) -> Option<Note<'a>> {
+    if tls::may_start_hello(payload) {
+        let unfinished = || tls::is_unfinished(payload).then_some(Note::Unfinished(Opening::Hello));
+        return tls::first_name(payload).map(Note::TlsName).or_else(unfinished);
+    }
+    http::note(payload, dst_port).or_else(|| {
+        let name = (!is_download([src_port, dst_port])).then(|| tls::first_name(payload))?;
+        name.map(|it| Note::LateName(Opening::Hello, it))
     })
 }

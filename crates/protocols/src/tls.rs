@@ -231,6 +231,13 @@ pub(crate) fn may_start_hello(segment: &[u8]) -> bool {
         && segment.get(5).is_none_or(|&it| u64::from(it) == CLIENT_HELLO)
 }
 
+/// Whether the hello that such a segment starts goes on in another.
+pub(crate) fn is_unfinished(segment: &[u8]) -> bool {
+    let len = segment.get(RECORD_HEADER_BYTES..).and_then(hello_bytes);
+    segment.get(1).is_none_or(|&major| major == 3)
+        && len.is_none_or(|len| RECORD_HEADER_BYTES + usize::from(len) > segment.len())
+}
+
 /// Whether a segment starts as a hello does, has the header of a name, or ends in what may begin one.
 pub(crate) fn may_hold_name(segment: &[u8]) -> bool {
     if segment.first() == Some(&HANDSHAKE_RECORD) {

@@ -5,7 +5,9 @@ use std::hint::select_unpredictable;
 use std::net::IpAddr;
 
 use seine_history::{Ending, LONGEST_WAIT, NameKind, Outcome};
-use seine_model::{Endpoints, MS, Note, SECOND, SKEW, Stamp, Time, Tuple, Wide, proto, tcp};
+use seine_model::{
+    Endpoints, MS, Note, Opening, SECOND, SKEW, Stamp, Time, Tuple, Wide, proto, tcp,
+};
 use seine_protocols::Answer;
 
 use crate::text::Text;
@@ -131,9 +133,11 @@ impl Flow {
         self.set_state(self.state() & !bits | (u32::from(is_set) * bits));
     }
 
+    /// Whether it has a record to write. One that is [`Self::beside`] another has no packets.
     #[inline(always)]
     pub fn has_counts(&self) -> bool {
-        self.packets != [0; 2]
+        const BESIDE: u32 = bit::APART | bit::KNOWN;
+        (self.packets != [0; 2]) | (self.state() & BESIDE == BESIDE)
     }
 
     #[inline(always)]
@@ -238,6 +242,13 @@ impl Flow {
 
     #[inline(never)]
     fn take_note(&mut self, note: Note) -> Option<Self> {
+        if let Note::Unfinished(opening) = note {
+            // A request may be for another host than the last. A hello is for the same.
+            let is_known = opening == Opening::Hello && self.name_kind() == NameKind::Tls;
+            return if is_known { None } else { self.rename(kind_of(opening), Box::default()) };
+        } else if matches!(note, Note::LateName(opening, _) if !self.awaits_name(opening)) {
+            return None;
+        }
         let Note::DnsAnswer(answer) = note else {
             let (kind, name) = name_in(note).filter(|(_, name)| **name != *self.texts().0)?;
             return self.rename(kind, name);
@@ -262,6 +273,24 @@ impl Flow {
         }
         self.text = text.into();
         ended
+    }
+
+    /// Whether a hello or a request is unfinished, or its first segment has been overtaken or lost.
+    fn awaits_name(&self, opening: Opening) -> bool {
+        let has_only_handshake =
+            self.has(bit::SYN) && !self.has(bit::CONTINUED) && self.packets[self.client()] <= 2;
+        self.text.is_empty() && (self.name_kind() == kind_of(opening) || has_only_handshake)
+    }
+
+    /// The record of a further message in the packet that it has just taken.
+    #[cold]
+    pub fn beside(&self, sight: &Sight, note: Note) -> Option<Self> {
+        let mut other =
+            Self { armed: 0, packets: [0; 2], bytes: [0; 2], text: Text::default(), ..*self };
+        other.take_note(note);
+        other.add(sight, (0, 0));
+        other.set(bit::APART | bit::CONTINUED, true);
+        (!other.text.is_empty() && *other.text != *self.text).then_some(other)
     }
 
     /// Gives the record of what it has had under another name.
@@ -354,6 +383,9 @@ impl Flow {
     /// After its record.
     pub fn go_on(&mut self, ending: Ending) {
         (self.packets, self.bytes) = Default::default();
+        if self.has(bit::APART) {
+            return self.forget();
+        }
         if let (name, answers) = self.texts()
             && !answers.is_empty()
         {
@@ -387,15 +419,21 @@ pub fn turned(ends: Endpoints) -> Endpoints {
     }
 }
 
+fn kind_of(opening: Opening) -> NameKind {
+    match opening {
+        Opening::Hello => NameKind::Tls,
+        Opening::Request => NameKind::Http,
+    }
+}
+
 /// As a record has it.
 fn name_in(note: Note) -> Option<(NameKind, Box<str>)> {
     let (kind, name) = match note {
         Note::DnsName(name) => (NameKind::Dns, name),
         Note::TlsName(name) => (NameKind::Tls, name),
         Note::HttpName(name) => (NameKind::Http, name),
-        Note::DnsAnswer(_) | Note::QuicPart(_) | Note::Head { .. } | Note::Length(_) => {
-            return None;
-        }
+        Note::LateName(opening, name) => (kind_of(opening), name),
+        _ => return None,
     };
     let name = name.strip_suffix(b".").unwrap_or(name);
     let is_plain = |byte: &u8| byte.is_ascii_graphic() & (*byte != b'\\');

@@ -34,7 +34,7 @@ fn key((Wide { low, high, zone, proto, .. }, side, id): Name) -> Key {
 }
 
 fn head_in(note: Option<Note>) -> Option<(u8, [u16; 2])> {
-    let Some(Note::Head { proto, ports, .. }) = note else { return None };
+    let Some(Note::Head { proto, ports, .. }) = note?.parts().next() else { return None };
     Some((proto, ports))
 }
 
@@ -102,8 +102,11 @@ impl Recorder {
         if !self.table[slot].has(bit::KNOWN) {
             self.copies.begin(&mut self.table[slot]);
         }
-        match note {
-            Some(Note::Head { flags, .. }) => self.count(slot, &Sight { flags, ..sight }, None),
+        let mut notes = note.into_iter().flat_map(Note::parts);
+        match notes.next() {
+            Some(Note::Head { flags, .. }) => {
+                self.count_with(slot, &Sight { flags, ..sight }, notes)
+            }
             _ if self.table[slot].has(bit::KNOWN) => self.table[slot].add(&sight, own),
             _ => self.count(slot, &Sight { flags: 0, ..sight }, None),
         }

@@ -172,14 +172,33 @@ impl Recorder {
                 (Ok(nth), _) => {
                     self.take_fragment(slot, sight, (burst.fragments[nth].1, note), out)
                 }
-                (_, Some(Note::QuicPart(excerpt))) => {
-                    let name = self.hellos.take((&self.table[slot].key, now), excerpt);
-                    self.count(slot, &sight, name.as_deref().map(Note::TlsName));
-                }
-                _ => self.count(slot, &sight, note),
+                _ => self.count_with(slot, &sight, note.into_iter().flat_map(Note::parts)),
             }
         }
         self.arm(slot, now);
+    }
+
+    /// The packet counts under its first note. Each further one gets a record of its own.
+    #[inline]
+    fn count_with<'a>(
+        &mut self,
+        slot: Slot,
+        sight: &Sight,
+        mut notes: impl Iterator<Item = Note<'a>>,
+    ) {
+        match notes.next() {
+            Some(Note::QuicPart(excerpt)) => {
+                let name = self.hellos.take((&self.table[slot].key, sight.stamp.time), excerpt);
+                self.count(slot, sight, name.as_deref().map(Note::TlsName));
+            }
+            first => self.count(slot, sight, first),
+        }
+        for note in notes {
+            if let Some(other) = self.table[slot].beside(sight, note) {
+                let slot = self.table.add_apart(other);
+                self.arm(slot, sight.stamp.time);
+            }
+        }
     }
 
     #[inline]

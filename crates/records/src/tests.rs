@@ -321,3 +321,50 @@ fn a_host_may_come_after_its_requests_first_segment() {
         (0..).zip(parts).map(|(ms, it)| gauged(packet(ms, proto::TCP, true, tcp::ACK), it.into()));
     assert_eq!(records(&Vec::from_iter(sent), |it| it.name.to_owned()), ["a.example"]);
 }
+
+/// The names in the records of a connection in which the client sends these segments.
+fn names_of(port: u16, parts: &[&[u8]]) -> Vec<String> {
+    let sent = (3..).zip(parts).map(|(ms, part)| {
+        let (packet, _) = packet(ms, proto::TCP, true, tcp::ACK);
+        gauged((Packet { dst_port: port, ..packet }, None), part.to_vec())
+    });
+    let mut all = segments(&HANDSHAKE);
+    for (packet, _) in &mut all {
+        *if packet.dst_port == 80 { &mut packet.dst_port } else { &mut packet.src_port } = port;
+    }
+    all.extend(sent);
+    let found = records(&all, |it| (it.name.to_owned(), it.to_server.packets));
+    assert_eq!(found.iter().map(|it| it.1).sum::<u64>(), 2 + parts.len() as u64);
+    let mut names = Vec::from_iter(found.into_iter().map(|it| it.0));
+    names.sort();
+    names
+}
+
+#[test]
+fn a_later_segment_names_its_flow_only_while_a_hello_or_a_request_is_unfinished() {
+    let text = b"Blocked today\r\nHost: evil.example\r\nUser: carol\r\n";
+    assert_eq!(names_of(80, &[b"POST / HTTP/1.1\r\nHost: a.example\r\n\r\n", text]), ["a.example"]);
+    assert_eq!(names_of(80, &[b"POST / HTTP/1.0\r\n\r\n", text]), [""]);
+    let rest = [&text[..], &[b'a'; 1400]].concat();
+    assert_eq!(names_of(80, &[b"GET / HTTP/1.1\r\nA: ", &[b'a'; 1400], &rest]), ["evil.example"]);
+
+    let name = [&[0x99; 1300][..], b"\0\0\0\x08\0\x06\0\0\x03a.b"].concat();
+    for port in [443, 993, 9443] {
+        assert_eq!(
+            names_of(port, &[b"\x16\x03\x01\x10\0\x01\0\x0f\xfc", &[1; 99], &name]),
+            ["a.b"]
+        );
+        assert_eq!(names_of(port, &[b"a file with a hello in it", &name]), [""]);
+    }
+}
+
+#[test]
+fn each_query_of_a_segment_has_a_record() {
+    let query = |label: u8| {
+        [&b"\0\x13\0\x07\x01\0\0\x01\0\0\0\0\0\0\x01"[..], &[label, 0, 0, 1, 0, 1]].concat()
+    };
+    assert_eq!(names_of(53, &[&b"abc".map(query).concat()]), ["a", "b", "c"]);
+    for at in [1, 2] {
+        assert_eq!(names_of(53, &[&query(b'a')[..at], &query(b'a')[at..]]), ["a"]);
+    }
+}

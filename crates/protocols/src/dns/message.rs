@@ -1,6 +1,6 @@
 //! The parts of a DNS message on the wire.
 
-pub(super) const HEADER_BYTES: usize = 12;
+pub(crate) const HEADER_BYTES: usize = 12;
 pub(super) const MAX_NAME_BYTES: usize = 255;
 const MAX_POINTERS: usize = 16;
 const OPT_RECORD: u16 = 41;

@@ -9,9 +9,9 @@ use seine_model::{EventData, EventKind, EventSet, Packet};
 use serde::{Deserialize, Serialize};
 
 pub use self::addresses::Answer;
+pub(crate) use self::message::HEADER_BYTES;
 use self::message::{
-    HEADER_BYTES, MAX_NAME_BYTES, Question, extended_code, number_at, walk_question,
-    with_name_ended,
+    MAX_NAME_BYTES, Question, extended_code, number_at, walk_question, with_name_ended,
 };
 pub(crate) use self::name::Name;
 pub use self::name::has_public_suffix;
@@ -177,6 +177,10 @@ fn read(message: &[u8], wanted: EventSet, emit: Emit) {
         _ => EventData::Nxdomain { domain, name, registered_domain },
     };
     emit(Finding { data, from_client: is_query });
+}
+
+pub(crate) fn has_one_question(message: &[u8]) -> bool {
+    number_at(message, 4) == Some(1)
 }
 
 /// That of a query.

@@ -7,7 +7,7 @@ mod message;
 mod syntax;
 mod thinning;
 
-pub(crate) use syntax::host_asked;
+pub(crate) use syntax::note;
 pub(crate) use thinning::{has_credentials, keep_hosts};
 #[path = "../earlier/http_v1.rs"]
 pub(crate) mod v1;

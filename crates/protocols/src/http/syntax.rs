@@ -1,5 +1,6 @@
 //! The words of HTTP/1 that matter. The reader and thinning must agree on them.
 
+use seine_model::{Note, Opening};
 use serde::{Deserialize, Serialize};
 
 use crate::Probe;
@@ -90,16 +91,32 @@ pub(super) fn is_known_method(word: &[u8]) -> bool {
     METHODS.iter().any(|method| word.eq_ignore_ascii_case(method.as_bytes()))
 }
 
-/// The host, without its port, of a request that starts the segment. On a usual port it may have started before.
-pub(crate) fn host_asked(segment: &[u8], server_port: u16) -> Option<&[u8]> {
-    let starts_request = || {
-        let method_end = segment.iter().take(MAX_METHOD_BYTES + 1).position(|&byte| byte == b' ');
-        method_end.is_some_and(|end| is_known_method(&segment[..end]))
-    };
-    (super::PORTS.contains(&server_port) || starts_request()).then_some(())?;
+/// What a flow's record gets of a segment. Only on a usual port may its request have started before it.
+pub(crate) fn note(segment: &[u8], server_port: u16) -> Option<Note<'_>> {
+    let method_end = segment.iter().take(MAX_METHOD_BYTES + 1).position(|&byte| byte == b' ');
+    let has_method = method_end.is_some_and(|end| is_known_method(&segment[..end]));
+    let is_usual = super::PORTS.contains(&server_port);
+    (is_usual || has_method).then_some(())?;
     let (ends, mut start) = (memchr::memchr_iter(b'\n', segment), 0);
     let lines = ends.map(|end| segment[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
-    lines.take_while(|line| !line.is_empty()).find_map(after_host).map(without_port)
+    let is_cut_method =
+        || !segment.is_empty() && METHODS.iter().any(|it| it.as_bytes().starts_with(segment));
+    let mut is_start = has_method || is_cut_method();
+    for (nth, line) in lines.enumerate() {
+        // The first may be only the end of one.
+        if line.is_empty() && nth > 0 {
+            return None;
+        } else if let Some(host) = after_host(line).map(without_port) {
+            return Some(if is_start {
+                Note::HttpName(host)
+            } else {
+                Note::LateName(Opening::Request, host)
+            });
+        }
+        is_start |=
+            nth == 0 && matches!(line, [.., b' ', b'H', b'T', b'T', b'P', b'/', b'1', b'.', _]);
+    }
+    (is_start && is_usual).then_some(Note::Unfinished(Opening::Request))
 }
 
 /// The rest of a line that starts with the name of that header.

@@ -84,9 +84,3 @@ impl Ports {
 pub fn is_download(ports: [u16; 2]) -> bool {
     PORTS.of(ports).is_download()
 }
-
-/// Whether its destination is a port of TLS, and neither is another reader's.
-#[inline]
-pub(crate) fn is_upload(ports: [u16; 2]) -> bool {
-    PORTS.of(ports).is_upload()
-}

@@ -73,6 +73,11 @@ fn script(rng: &mut Rng) -> Script {
                 [rng.usize(1..40), rng.usize(1..1400)].map(|len| (rng.bool(), noise(rng, len)));
             Script { is_udp: true, port: rng.choice(PORTS).unwrap(), turns: turns.into() }
         }
+        4 => {
+            let head = b"\0\x16\0\x07\x01\0\0\x01\0\0\0\0\0\0\x01";
+            let query = |label| [head, &[label][..], b"\x02bc\0\0\x01\0\x01"].concat();
+            Script { is_udp: false, port: 53, turns: vec![(true, b"abc".map(query).concat())] }
+        }
         _ => rng.choice(&*RECORDED).unwrap().clone(),
     }
 }
