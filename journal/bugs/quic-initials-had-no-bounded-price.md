@@ -5,8 +5,10 @@
 
 **Cause.** Each run of frames was an allocation and two searches, however many there were, and all of it was done twice: for the excerpt and for the gauge.
 
-**Fix.** An Initial is opened once. Its frames are sorted as single words and joined in one buffer. Ingress stops at three Initials in a datagram, and once the excerpt has 255 bytes.
+**Fix.** An Initial is opened once. Its frames are sorted as single words and joined in one buffer. Ingress stops at three Initials or 64 frames in a datagram, and once the excerpt has 255 bytes.
 It then ships the datagram whole. That price is in the journal, where admission can see and refuse it.
+
+The first build had no limit on frames, in the belief that the allocations were the cost. On a loaded machine it took 24 µs for such an Initial, where 0.7.0 took 30 and an ordinary one 5: the rest was parsing, sorting and copying. With the limit it takes 5.6 µs, and an ordinary one 5.2.
 
 **Cost.** Such a datagram takes its full size in the journal, where it took 271 bytes.
 

@@ -95,7 +95,7 @@ pub(super) struct Run<'a> {
 pub(super) struct Opened {
     /// A hash of the connection's ID.
     pub id: u16,
-    /// Whether it has had all of the datagram's Initials.
+    /// Whether the effort was enough for all of the datagram.
     pub is_whole: bool,
     /// Each run's start in the stream, and its place among the bytes.
     runs: Vec<(usize, Range<usize>)>,
@@ -124,8 +124,16 @@ impl Frame {
     }
 }
 
-/// Opens up to `most` Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
-pub(super) fn open(datagram: &[u8], mut most: usize) -> Option<Opened> {
+/// How much of a datagram is read.
+#[derive(Clone, Copy)]
+pub(super) struct Effort {
+    pub initials: usize,
+    /// Of any kind. A run of padding is one, and so is each number of an ACK.
+    pub frames: usize,
+}
+
+/// Opens the Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
+pub(super) fn open(datagram: &[u8], mut left: Effort) -> Option<Opened> {
     let version = Version::of_initial(datagram)?;
     let id = Header::read(version, datagram)?.id;
     let secret = SALTS[version as usize].extract(id);
@@ -136,11 +144,24 @@ pub(super) fn open(datagram: &[u8], mut most: usize) -> Option<Opened> {
     while let Some(header) = Header::read(version, &datagram[at..]).filter(|it| it.id == id) {
         let packet = &datagram[at..][..header.end];
         if version.is_initial(packet[0]) {
-            is_whole = most > 0;
+            is_whole = left.initials > 0;
             let payload = is_whole.then(|| keys.open(packet, header.number_at, &mut opened));
             let Some(payload) = payload.flatten() else { break };
-            find_frames(version, &opened[..payload.end], payload.start, &mut frames);
-            most -= 1;
+            find_frames(
+                version,
+                (&opened[..payload.end], payload.start),
+                &mut left.frames,
+                &mut frames,
+            );
+            if left.frames == 0 {
+                return Some(Opened {
+                    id: short_hash(id),
+                    is_whole: false,
+                    runs: Vec::new(),
+                    bytes: opened,
+                });
+            }
+            left.initials -= 1;
         }
         at += header.end;
     }
@@ -296,18 +317,20 @@ fn expand<K: KeyType, T>(
 /// Adds each CRYPTO frame from `start` on. It stops at a frame that it cannot pass.
 fn find_frames(
     version: Version,
-    opened: &[u8],
-    start: usize,
+    (opened, start): (&[u8], usize),
+    left: &mut usize,
     frames: &mut Vec<Frame>,
 ) -> Option<()> {
     let rest = &mut &opened[start..];
     loop {
+        *left = left.checked_sub(1)?;
         match take_number(rest)? {
             PADDING => *rest = &rest[run_of(rest, |byte| byte == 0)..],
             PING => {}
             kind @ (ACK | ACK_WITH_COUNTS) => {
                 let [_largest, _delay, ranges] = [(); 3].map(|()| take_number(rest));
                 for _ in 0..1 + 2 * ranges? + 3 * (kind - ACK) {
+                    *left = left.checked_sub(1)?;
                     take_number(rest)?;
                 }
             }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::excerpt::{BRIEF_BYTES, NoRoom};
 pub use self::excerpt::{Excerpt, HelloParts};
-use self::initial::Version;
+use self::initial::{Effort, Version};
 use crate::FILLER;
 use crate::protocol::{Context, Emit, Finding, Notes, Protocol, Registration, Udp, without_root};
 use crate::thinning::Kept;
@@ -30,8 +30,8 @@ const THINNED: [u8; 4] = [FILLER; _];
 const MAX_HELLOS: usize = 4;
 /// Room for a hello of 2,300 bytes that comes in frames of one byte.
 const MAX_PARTS_BYTES: usize = 16 << 10;
-/// Ingress opens no more of one datagram. Honest ones have one or two.
-const BRIEF_INITIALS: usize = 3;
+/// Ingress reads no more of one datagram. Browsers shuffle a few dozen frames.
+const BRIEF: Effort = Effort { initials: 3, frames: 64 };
 
 /// The hellos of which some part has yet to come, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,13 +80,13 @@ pub(crate) struct Opening {
 impl Opening {
     /// It has a bounded price.
     pub fn brief(payload: &[u8]) -> Self {
-        Self::within(payload, BRIEF_INITIALS, BRIEF_BYTES)
+        Self::within(payload, BRIEF, BRIEF_BYTES)
     }
 
-    fn within(payload: &[u8], most_initials: usize, most_bytes: usize) -> Self {
+    fn within(payload: &[u8], effort: Effort, most_bytes: usize) -> Self {
         let (excerpt, is_whole) = if google::is_in_clear(payload) {
             (google::name_in_clear(payload).map(Excerpt::of_name).unwrap_or_default(), true)
-        } else if let Some(opened) = initial::open(payload, most_initials) {
+        } else if let Some(opened) = initial::open(payload, effort) {
             let (excerpt, fits) = Excerpt::of_stream(&opened, most_bytes).unwrap_or((vec![], true));
             (excerpt, fits && opened.is_whole)
         } else {
@@ -116,7 +116,8 @@ impl Opening {
 
 /// That of such a datagram, whether it has been thinned or not.
 fn excerpt(payload: &[u8]) -> Option<Cow<'_, [u8]>> {
-    let of_whole = Opening::within(payload, usize::MAX, usize::MAX).excerpt;
+    let any = Effort { initials: usize::MAX, frames: usize::MAX };
+    let of_whole = Opening::within(payload, any, usize::MAX).excerpt;
     if !of_whole.is_empty() {
         return Some(of_whole.into());
     }

@@ -196,3 +196,16 @@ fn a_name_is_found_behind_any_number_of_coalesced_packets() {
     let last = initial.packet(&crypto_frame(&hello, 0..hello.len()));
     assert_eq!(names_in(&[[initial.packet(&[1; 4]).repeat(30), last].concat()]), [NAME]);
 }
+
+#[test]
+fn ingress_reads_few_frames_of_an_initial_and_leaves_the_others_to_a_worker() {
+    let (readers, (hello, _)) =
+        (readers_of(&[QuicHello]), hello(NAME, [60, 0], &mut Rng::with_seed(9)));
+    for (size, is_whole) in [(4, false), (1, true)] {
+        let frame = |at: usize| crypto_frame(&hello, at..hello.len().min(at + size));
+        let datagram = Initial::new(1)
+            .datagram(&Vec::from_iter((0..hello.len()).step_by(size).flat_map(frame)));
+        assert_eq!(shipped(&readers, &datagram).1 == datagram.len(), is_whole);
+        assert_eq!(names_in(&[datagram]), [NAME]);
+    }
+}
