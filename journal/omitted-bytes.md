@@ -1,4 +1,6 @@
 # No omitted byte is guessed at
+**Its last section is replaced** by [the fix of false blocks](bugs/omitted-bytes-blocked-honest-clients.md), and uploads [are now searched](bugs/a-login-hid-behind-a-records-header.md).
+
 **Problem.** [Thinning with no memory](thinning-with-no-memory.md) let clients hide logins that 0.6.0 found, some with no anomaly. Each hole had its own patch: a stray response here, a dropped try there.
 The reference thins too, so only whole payloads could show what was lost, and those tests had been eased.
 

@@ -25,43 +25,73 @@ static NEEDS: LazyLock<Needs> = LazyLock::new(|| Needs {
 
 static CONFIG: LazyLock<Config> = LazyLock::new(|| Config::new(&NEEDS).expect("they are sound"));
 
+static ORACLE: LazyLock<Config> = LazyLock::new(|| {
+    Config::new(&Needs { is_oracle: true, ..NEEDS.clone() }).expect("they are sound")
+});
+
 /// Flows, and what the protocols have found in them.
 struct Inspector {
+    config: &'static Config,
     flows: Flows,
-    findings: Vec<String>,
+    findings: Findings,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Findings {
+    events: Vec<String>,
+    /// Each verdict and name, without its time and its password.
+    gist: Vec<String>,
+    has_anomaly: bool,
 }
 
 impl Inspector {
-    fn new() -> Self {
-        Self { flows: Flows::new(SECRET), findings: Vec::new() }
+    fn new(config: &'static Config) -> Self {
+        Self { config, flows: Flows::new(SECRET), findings: Findings::default() }
     }
 
     fn packet(&mut self, packet: &Packet) {
-        self.flows.packet(&CONFIG, packet, &mut |event| note(event, &mut self.findings));
+        self.flows.packet(self.config, packet, &mut |event| note(event, &mut self.findings));
     }
 
-    fn finish(mut self, end: Time) -> Vec<String> {
-        self.flows.advance(&CONFIG, end, &mut |event| note(event, &mut self.findings));
+    fn finish(mut self, end: Time) -> Findings {
+        self.flows.advance(self.config, end, &mut |event| note(event, &mut self.findings));
         self.findings
     }
 }
 
-fn note(event: &Event, findings: &mut Vec<String>) {
-    if ["service", "name"].iter().any(|field| event.data.field(field).is_some()) {
-        findings.push(format!("{event:?}"));
+fn note(event: &Event, findings: &mut Findings) {
+    use EventKind::{HttpRequest, LoginFailed, LoginSucceeded, QuicHello, StreamAnomaly, TlsHello};
+    let (kind, data) = (event.kind(), &event.data);
+    if ["service", "name"].iter().any(|field| data.field(field).is_some()) {
+        findings.events.push(format!("{event:?}"));
     }
+    if [LoginFailed, LoginSucceeded, TlsHello, QuicHello, HttpRequest].contains(&kind) {
+        findings.gist.push(format!("{kind:?} {:?}", data.field("user").or(data.field("name"))));
+    }
+    findings.has_anomaly |= kind == StreamAnomaly;
 }
 
-/// Reads each packet twice: whole, as the reference does, and through a batch, as a worker does.
+/// Reads each packet as the reference does, and through a batch, as a worker does. The oracle may read it too.
 pub struct Pipeline {
     reference: Inspector,
+    oracle: Option<Inspector>,
     encoder: Encoder,
     latest: Time,
 }
 
 impl Pipeline {
     pub fn new() -> Self {
-        Self { reference: Inspector::new(), encoder: encoder(&NEEDS), latest: 0 }
+        Self {
+            reference: Inspector::new(&CONFIG),
+            oracle: None,
+            encoder: encoder(&NEEDS),
+            latest: 0,
+        }
+    }
+
+    /// For a connection with a whole handshake, where thinning may hide nothing in silence.
+    pub fn with_oracle() -> Self {
+        Self { oracle: Some(Inspector::new(&ORACLE)), ..Self::new() }
     }
 
     pub fn push(&mut self, stamp: Stamp, packet: Option<&Packet>) {
@@ -70,6 +100,7 @@ impl Pipeline {
         if let Some(packet) = packet {
             assert!(packet.payload.len() <= packet.len as usize);
             self.reference.packet(packet);
+            self.oracle.iter_mut().for_each(|oracle| oracle.packet(packet));
         }
     }
 
@@ -85,12 +116,16 @@ impl Pipeline {
     pub fn finish(mut self) -> bool {
         self.reload();
         let (frames, end) = (self.encoder.frames(), self.latest + 10 * SECOND);
-        let mut worker = Inspector::new();
+        let mut worker = Inspector::new(&CONFIG);
         let read = read_slice(&self.encoder.finish().data, |packet| worker.packet(packet));
         assert_eq!(read, Some(frames));
         let findings = self.reference.finish(end);
         assert_eq!(worker.finish(end), findings, "a worker and the reference disagree");
-        !findings.is_empty()
+        if let Some(oracle) = self.oracle.filter(|_| !findings.has_anomaly) {
+            let hidden = oracle.finish(end).gist.into_iter().find(|it| !findings.gist.contains(it));
+            assert_eq!(hidden, None, "thinning hides this with no anomaly");
+        }
+        !findings.events.is_empty()
     }
 }
 

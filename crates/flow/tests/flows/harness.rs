@@ -389,3 +389,10 @@ impl Talk {
 fn ms(seen: &Seen) -> u64 {
     (seen.moment.time + MS / 2) / MS
 }
+
+/// So many, unless `SEINE_CASES` and `SEINE_FIRST_SEED` choose others.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
+    let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let first = number("SEINE_FIRST_SEED", 0);
+    first..first + number("SEINE_CASES", count)
+}

@@ -320,7 +320,7 @@ fn are_as_good(thinned: &[String], whole: &[String]) -> bool {
 }
 
 fn cases() -> std::ops::Range<u64> {
-    0..std::env::var("SEINE_CASES").map_or(6000, |cases| cases.parse().unwrap())
+    seeds(6000)
 }
 
 #[test]
@@ -370,7 +370,10 @@ fn whatever_a_client_pads_and_cuts_each_verdict_is_found_or_an_anomaly_is() {
         hidden[..hidden.len().min(20)].join("\n")
     );
     // Anomalies are not the easy way out, and the cases do reach them.
-    assert!(counts[0] > cases().end / 3 && counts[1] > cases().end / 20, "{counts:?}");
+    assert!(
+        counts[0] > cases().count() as u64 / 3 && counts[1] > cases().count() as u64 / 20,
+        "{counts:?}"
+    );
 }
 
 /// Sessions as real clients have them, with transfers before, between and after their logins.
@@ -497,7 +500,7 @@ fn an_honest_session_keeps_its_verdicts_on_any_servers_port_and_raises_no_anomal
         assert!(!whole.is_empty() && !whole.contains(&OMITTED.into()), "seed {seed}: {whole:?}");
         (thinned != whole).then(|| format!("seed {seed} on {ports:?}: {thinned:?}, not {whole:?}"))
     };
-    let wrong = Vec::from_iter((0..cases().end / 4).filter_map(differs));
+    let wrong = Vec::from_iter(cases().take(cases().count() / 4).filter_map(differs));
     assert!(
         wrong.is_empty(),
         "{} of them, such as\n{}",

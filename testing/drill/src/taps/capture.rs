@@ -72,13 +72,14 @@ impl Capture {
     pub fn start(
         taps: &[Arc<Cable>],
         load: Load,
-        program: &Path,
+        (program, has_oracle): (&Path, bool),
         dir: &Path,
     ) -> Result<Self, Error> {
         let piped = load.bytes_per_s() * (load.hold_s + CALM_S) > MOST_FILE_BYTES;
         let ring_kib = (8 * load.bytes_per_s()).clamp(RING_BYTES[0], RING_BYTES[1]) >> 10;
         let (mut tcpdumps, mut detect) = (Vec::new(), Command::new(program));
-        detect.arg("detect");
+        // The oracle also shows what thinning hides, but cannot keep up with a pipe.
+        detect.arg("detect").args((has_oracle && !piped).then_some("--whole"));
         for cable in taps {
             let path = path_of(cable, dir);
             if piped {

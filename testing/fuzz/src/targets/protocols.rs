@@ -62,7 +62,7 @@ pub fn run(input: &[u8]) -> bool {
     let mut parts = parts::split(input);
     let Some(&[is_udp, high, low]) = parts.next() else { return false };
     let mut connection = Connection {
-        pipeline: Pipeline::new(),
+        pipeline: Pipeline::with_oracle(),
         proto: if is_udp & 1 == 1 { proto::UDP } else { proto::TCP },
         server_port: u16::from_be_bytes([high, low]),
         stamp: Stamp { time: traffic::START, ..Stamp::default() },

@@ -118,7 +118,7 @@ impl<'a> Rig<'a> {
         // A cluster keeps the built-in rules of the release that made it.
         let Plan { program, upgrade_from, .. } = self.plan;
         let maker = upgrade_from.as_ref().filter(|_| self.cluster.program != *program);
-        let reference = maker.unwrap_or(program);
+        let reference = (maker.unwrap_or(program).as_path(), maker.is_none());
         self.capture = Some(Capture::start(self.taps(), self.load, reference, self.dir)?);
         self.sender = Some(Sender::start(self.load.schedules(self.plan.seed), &self.cables));
         self.sleep(if self.plan.form == Form::Full { 8.0 } else { 3.0 })
