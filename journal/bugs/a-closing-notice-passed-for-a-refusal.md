@@ -5,7 +5,7 @@
 
 **Cause.** A database that refuses has the last word, so a session is long if the client has it. But the server's `close_notify` counted as a word.
 
-**Fix.** It no longer does, as the client's never did. A server that refuses sends its error first.
+**Fix.** It no longer does, as the client's never did. A server that refuses sends its error first. A tester of that fix found 7 of the 30 still short, since the client's own notice came last (`verdicts/health-check-with-both-*`). A goodbye that only a notice answers now counts wherever it lies.
 
 **Cost.** None.
 

@@ -7,6 +7,11 @@
 
 **Fix.** A verdict without its request is `spoofable`. It still counts, and blocks nobody.
 
+A tester of that fix found two faults, both in Telnet, to which any line is a password. Off its ports its client is not read, so a guesser there was no longer blocked (`verdicts/telnet-guesser-*`). And on port 2323 a browser's requests passed for typed passwords (`verdicts/web-page-*`).
+Its verdict is now proved if the client has answered the server and no other protocol knows its bytes.
+
+**Not fixed.** A server can still pass a client of an unread protocol off as one of Telnet.
+
 **Cost.** A guesser that disguises all its requests is named and not blocked. A visitor of such a server is named too, as unproved.
 
 **Tests.** The script, and `a_refusal_that_no_request_has_asked_for_proves_nothing_against_the_client`.

@@ -166,9 +166,15 @@ impl Conversation {
         }
         let (port, mut outcome) = (self.server_port, Outcome::Read);
         let is_blind = self.progress.iter().any(|it| it.is_blind());
+        let has_rivals = self.readers.len() > 1
+            && self.readers.iter().any(|it| {
+                it.left[1] > 0
+                    && it.reader.service() != Service::Telnet
+                    && !it.reader.get().reads_sizes()
+            });
         let is_blind_to_client = self.progress[1].is_blind();
         let (context, is_claimed) =
-            (Context { is_blind, is_blind_to_client, ..context }, self.is_claimed());
+            (Context { is_blind, is_blind_to_client, has_rivals, ..context }, self.is_claimed());
         self.readers.retain_mut(|attached| {
             let service = attached.reader.service();
             if matches!(service.reads(from_client), Reads::All)

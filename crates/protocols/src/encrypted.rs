@@ -336,6 +336,9 @@ impl Encrypted {
         let is_notice = |bytes| self.handshake.text(bytes) == CLOSE_NOTIFY_BYTES;
         let client_spoke_last =
             (self.reply == 0 || is_notice(self.reply)) && !is_notice(self.request);
+        // Each end may follow the client's goodbye with a notice.
+        let client_spoke_last = client_spoke_last
+            || whole.progress.stage == Stage::Leaving && is_notice(whole.progress.run.last_reply);
         let is_refused =
             !matches!(whole.progress.stage, Stage::Opening | Stage::Done | Stage::LoggedIn);
         if whole.is_long(limits) || (is_refused && limits.server_closes && client_spoke_last) {

@@ -156,6 +156,8 @@ pub struct Context {
     pub is_blind: bool,
     /// Whether some of those were the client's.
     pub is_blind_to_client: bool,
+    /// Whether the client's bytes are known to another protocol beside Telnet, to which any line is a password.
+    pub has_rivals: bool,
     /// What the rules handle. The conversation sets that too.
     pub wanted: EventSet,
 }

@@ -224,6 +224,11 @@ impl Protocol for Telnet {
         if from_client {
             self.client = self.client.max(Client::Heard);
         }
+        // Off its ports a client is not read, but one that answers the server and speaks no other protocol is typing.
+        let emit = &mut |mut found: Finding| {
+            let is_unheard = found.data.spoofable().is_some_and(|it| *it);
+            emit(found.unasked_if(is_unheard && !context.is_proven || context.has_rivals))
+        };
         for &byte in bytes {
             match self.options[usize::from(from_client)].is_text(byte) {
                 true if from_client => self.typed(byte, context.key, emit),

@@ -103,6 +103,9 @@ fn a_database_that_only_asks_for_a_password_has_refused_none() {
     };
     with(&[(83, 65), (24, 24)], &[]);
     with(&[(83, 35), (63, 122), (24, 24)], &["short_session"]);
+    // A goodbye follows a login, whichever notices close the session.
+    with(&[(83, 35), (63, 488), (27, 24)], &["long_session"]);
+    with(&[(83, 35), (63, 488), (27, 24), (24, 0)], &["long_session"]);
 }
 
 #[test]
