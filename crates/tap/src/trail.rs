@@ -123,8 +123,9 @@ impl Trail {
         let since = |&(time, sum): &(Time, u32)| (time, self.sightings.sum.wrapping_sub(sum));
         let single = sample.iter().filter(|it| !it.recurs && it.time + FAR > self.until);
         let anchored = single.filter_map(|it| Some((it.time, self.sightings.sum_from(it.hash)?)));
-        let all = self.sums.iter().map(since).chain(anchored);
-        let mut sums = Vec::from_iter(all.filter(|_| self.is_paired));
+        // A lone writer makes way as soon as it hears of a better one, so its marks need anchors too.
+        let blurred = self.sums.iter().filter(|_| self.is_paired).map(since);
+        let mut sums = Vec::from_iter(blurred.chain(anchored));
         sums.sort_by_key(|(time, _)| *time);
         if self.sums.back().is_none_or(|(time, _)| time + SUMS_APART <= self.until) {
             self.sums.push_back((self.until, self.sightings.sum));
