@@ -3,6 +3,8 @@ use std::io;
 
 use seine_model::{SECOND, Time};
 
+use crate::Doubted;
+
 /// Why a source could not be opened or read to its end.
 #[derive(Debug, thiserror::Error)]
 #[error("{name}: {fault}")]
@@ -36,11 +38,12 @@ pub enum Fault {
     #[error("cut off in the middle of the record at byte offset {offset}")]
     Cut { offset: u64 },
     #[error(
-        "stopped before its last {frames} frames, which are stamped {hours} h after the others and \
-         would move the cluster's time for good; if the link was quiet for that long, run this \
-         again with --allow-jumps"
+        "stopped before its last {} frames, which are stamped {hours} h after the others and \
+         would move the cluster's time for good; if the link was quiet for that long, go on with \
+         its next file, or run this again with --allow-jumps",
+        frames.len()
     )]
-    Unconfirmed { frames: usize, hours: u64 },
+    Unconfirmed { frames: Vec<Doubted>, hours: u64 },
     #[error("damaged at byte offset {offset}: {what}")]
     Damaged { offset: u64, what: &'static str },
     #[error("no such network interface; `ip link` lists them")]
@@ -54,7 +57,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub fn unconfirmed(frames: usize, jump: Time) -> Self {
+    pub fn unconfirmed(frames: Vec<Doubted>, jump: Time) -> Self {
         Self::Unconfirmed { frames, hours: jump / (3_600 * SECOND) }
     }
 

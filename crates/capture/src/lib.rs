@@ -5,6 +5,7 @@
 mod clock;
 mod counters;
 mod counts;
+mod doubted;
 mod error;
 mod frames;
 mod identity;
@@ -15,6 +16,7 @@ pub use clock::{
 };
 pub use counters::Counters;
 pub use counts::{Counts, mostly_undecoded};
+pub use doubted::Doubted;
 pub use error::{Fault, ReadError, ResumeError};
 pub use frames::{
     Adoption, Borrower, Frames, HANDOVER_DELAY, Next, Offered, Part, failed, lend, offer,

@@ -40,8 +40,8 @@ pub struct Cut {
     pub mid_frame: bool,
 }
 
-impl From<ReadError> for Cut {
-    fn from(error: ReadError) -> Self {
+impl From<&ReadError> for Cut {
+    fn from(error: &ReadError) -> Self {
         Self { message: error.to_string(), mid_frame: error.is_cut() }
     }
 }

@@ -75,6 +75,9 @@ pub struct Batch {
     /// Within a file, reading that again restores it.
     #[serde(default)]
     pub last_second: Option<Box<LastSecond>>,
+    /// Its input cannot be read again, so what follows it is lost if its ingest dies.
+    #[serde(default)]
+    pub is_piped: bool,
 }
 
 impl Batch {
@@ -174,6 +177,10 @@ impl Totals {
     pub fn mistimed(&self) -> u64 {
         let reasons = [Refusal::Late, Refusal::Future, Refusal::OutOfOrder];
         reasons.iter().filter_map(|it| self.refused.get(it).copied()).fold(0, u64::saturating_add)
+    }
+
+    fn take_back_future(&mut self, frames: u64) {
+        self.refused.entry(Refusal::Future).and_modify(|it| *it = it.saturating_sub(frames));
     }
 
     /// Adds another source's counts of frames.
@@ -312,23 +319,28 @@ pub struct File {
     group_key: Option<u64>,
     #[serde(default)]
     redated: VecDeque<Redated>,
+    /// See [`Batch::is_piped`].
+    #[serde(default)]
+    is_piped: bool,
 }
 
 impl File {
-    /// Whether the frame after its mark was refused, for want of a next one to bear out its stamp.
-    pub fn ends_in_doubt(&self) -> bool {
-        self.refusals.runs().back().is_some_and(|run| {
-            run.reason == Refusal::Future
-                && run.first.checked_add(run.frames) == self.mark.frames.checked_add(2)
-        })
+    /// How many frames after its mark were refused, for want of later ones to bear out their stamps.
+    fn frames_in_doubt(&self) -> u64 {
+        let last = self.refusals.runs().back().filter(|run| run.reason == Refusal::Future);
+        let beyond = |run: &RefusedRun| {
+            let end = run.first.saturating_add(run.frames);
+            end.saturating_sub(self.mark.frames.saturating_add(1)).min(run.frames)
+        };
+        last.map_or(0, beyond)
     }
 
-    /// That frame is judged anew by the next run, and a receipt has one verdict for it.
-    fn take_back_doubt(&mut self) {
-        if self.ends_in_doubt() {
-            self.refusals.take_back_last_frame();
-            self.totals.refused.entry(Refusal::Future).and_modify(|it| *it = it.saturating_sub(1));
-        }
+    /// Those are judged anew by the next run, and a receipt has one verdict for each.
+    fn take_back_doubt(&mut self) -> u64 {
+        let frames = self.frames_in_doubt();
+        (0..frames).for_each(|_| self.refusals.take_back_last_frame());
+        self.totals.take_back_future(frames);
+        frames
     }
 }
 
@@ -348,9 +360,21 @@ impl Ledger {
         let is_open = !self.progress.standing.is_sealed() || self.progress.is_cut;
         if session == self.progress.session && unheard && is_open {
             (self.progress.standing, self.progress.is_cut) = (standing, false);
+            if standing == Standing::Ended && self.file.is_piped && !self.file.finished {
+                self.list_end_of_pipe();
+            }
             self.file.finished |= standing == Standing::Ended;
             self.progress.streams.close(|_, _| true);
         }
+    }
+
+    /// Nobody else has seen what its ingest had read and not yet spooled, so that has no count and no end.
+    fn list_end_of_pipe(&mut self) {
+        let at = self.progress.promised.max(self.progress.last.unwrap_or(0));
+        let (frames, at_most, cause) = (None, None, Blindness::NoCapture);
+        let gap = BlindSpan { from_ns: at, until_ns: at, frames, cause, at_most };
+        gap.join(&mut self.file.blind_spans, LISTED_BLIND_SPANS);
+        gap.join(&mut self.progress.blind_spans, SHOWN_BLIND_SPANS);
     }
 
     pub fn hear(&mut self, session: u64, stream: CaptureId, word: Word) {
@@ -462,13 +486,17 @@ impl Ledger {
             u64::from(batch.tap.as_ref().is_some_and(|it| it.mark.link_down));
         self.note_run(&batch);
         let file = &mut self.file;
-        let is_borne_out = file.ends_in_doubt() && batch.file.frames == file.mark.frames + 1;
-        file.take_back_doubt();
+        let doubted = file.take_back_doubt();
+        let is_borne_out = doubted > 0 && batch.file.frames == file.mark.frames + doubted;
+        // Up to format 8 a single frame stayed in the source's count, and old batches must keep their effect.
+        if doubted > 1 {
+            self.progress.totals.take_back_future(doubted);
+        }
         file.totals.add(&batch, bytes);
         // A second run on a finished file must not reopen it, or its death would bar the next file.
         file.finished =
             batch.close.is_some() || file.finished && (file.mark == batch.file || is_borne_out);
-        file.mark = batch.file;
+        (file.mark, file.is_piped) = (batch.file, batch.is_piped);
         self.progress.file =
             batch.tap.is_none().then(|| (file.mark.first_digest, file.mark.own_frames()));
         for &spot in &spots {
@@ -570,7 +598,7 @@ impl Ledger {
             accepted_before: Some(if files.is_empty() { 0 } else { accepted_before }),
             files,
             overlapped_runs: self.overlapped_runs.iter().copied().collect(),
-            offered: mark.frames + u64::from(self.file.ends_in_doubt()),
+            offered: mark.frames + self.file.frames_in_doubt(),
             accepted: totals.accepted,
             refused: totals.refused.values().copied().fold(0, u64::saturating_add),
             refusals: refusals.runs().iter().map(range).collect(),

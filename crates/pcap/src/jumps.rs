@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use seine_model::{BURST, Time};
 
 use super::record::{MAX_RECORD_BYTES, witness};
-use seine_capture::{Borrower, Fault, Frame, Frames, Next, Part, ReadError};
+use seine_capture::{Borrower, Doubted, Fault, Frame, Frames, Next, Part, ReadError};
 use seine_capture::{Clock, at_end, is_jump, is_leap, is_unconfirmed};
 
 /// How far it looks. A run of wild stamps is found out if it is at most half as long.
@@ -118,8 +118,8 @@ impl<F: Frames> Jumps<F> {
             && self.last_part == Some(*part)
             && is_unconfirmed(latest..head.time, [self.frames, self.ahead.len()], *present)
         {
-            self.error
-                .get_or_insert(Fault::unconfirmed(self.ahead.len(), head.time - latest).of(name));
+            let frames = self.ahead.iter().map(|it| Doubted::of(&it.frame())).collect();
+            self.error.get_or_insert(Fault::unconfirmed(frames, head.time - latest).of(name));
             self.ahead.clear();
         }
         Some(())

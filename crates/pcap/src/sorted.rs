@@ -8,7 +8,7 @@ use memmap2::Mmap;
 use seine_model::Time;
 
 use seine_capture::micros;
-use seine_capture::{Borrower, Fault, Frame, Frames, Next, Part, ReadError, lend};
+use seine_capture::{Borrower, Doubted, Fault, Frame, Frames, Next, Part, ReadError, lend};
 use seine_capture::{at_end, is_jump, is_leap, is_unconfirmed};
 
 /// A frame's captured length, its length on the wire, and its link type.
@@ -177,11 +177,11 @@ impl Frames for Sorted {
 
     fn stop_before_unconfirmed_jump(&mut self, name: &str, present: Time) {
         let jump = |nth: usize| {
-            let ([from, to], left) =
-                ([nth - 1, nth].map(|it| self.places[it].0), self.places.len() - nth);
+            let [from, to] = [nth - 1, nth].map(|it| self.places[it].0);
+            let left = || (nth..).map_while(|it| Some(Doubted::of(&self.frame(it)?))).collect();
             (is_unconfirmed(from..to, [nth, self.wild_from - nth], present)
                 && !self.borders.contains(&nth))
-            .then(|| (nth, Fault::unconfirmed(left, to - from).of(name)))
+            .then(|| (nth, Fault::unconfirmed(left(), to - from).of(name)))
         };
         self.stop = (1..self.wild_from).find_map(jump);
     }

@@ -291,7 +291,7 @@ impl Ingress {
         let starts_file = self.recognition == Some(Recognition::New) && self.first_batch.is_none();
         let last_second = self.reading.last_second(intake, ended);
         let (mut batch, slices) = intake.cut(promise);
-        batch.carry.extend(self.reading.doubted.take().map(|frame| frame.saved(self.reading.mark)));
+        batch.carry.extend(self.reading.save_doubted());
         self.is_busy = batch.accepted >= BUSY_FROM_FRAMES;
         let ended_files = std::mem::take(&mut self.reading.ended_files);
         let batch = Batch {
@@ -300,6 +300,7 @@ impl Ingress {
             ended_files,
             close,
             last_second,
+            is_piped: self.reading.is_pipe(),
             ..batch
         };
         if let Some(spool) = self

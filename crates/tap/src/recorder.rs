@@ -341,7 +341,7 @@ impl Recorder {
                 self.failure =
                     Some(Cut { message: "the capture has ended".into(), mid_frame: false });
             }
-            Err(error) => self.failure = Some(error.into()),
+            Err(error) => self.failure = Some(Cut::from(&error)),
         }
     }
 

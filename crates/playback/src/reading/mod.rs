@@ -7,12 +7,12 @@ mod resuming;
 mod standing_by;
 
 use seine_capture::{
-    BurstDigests, Digests, Frame, Frames, LastSecond, Offered, Part, Refusal, Tail, offer_bursts,
+    BurstDigests, Digests, Doubted, Fault, Frame, Frames, LastSecond, Offered, Part, Refusal, Tail,
+    offer_bursts,
 };
 use seine_intake::ReadAhead;
 use seine_model::Time;
 
-use self::doubted::Doubted;
 use self::known::KnownFiles;
 use self::resuming::Place;
 pub(super) use self::resuming::Recognition;
@@ -68,8 +68,10 @@ pub struct Reading {
     pub(super) ended_files: Vec<FileMark>,
     /// The last frame that was refused because none came after it, and the mark before it.
     before_doubted: Option<(FileMark, Doubted)>,
-    /// That frame, if the input has ended with it.
-    pub(super) doubted: Option<Doubted>,
+    /// Those before which the reader has stopped, until they are refused.
+    held_back: Vec<Doubted>,
+    /// The refused frames of either kind with which the input has ended.
+    doubted: Vec<Doubted>,
     last_second: LastSecond,
     /// Since the last batch.
     has_begun_file: bool,
@@ -102,7 +104,8 @@ impl From<Tap> for Reading {
             mark: FileMark::default(),
             ended_files: Vec::new(),
             before_doubted: None,
-            doubted: None,
+            held_back: Vec::new(),
+            doubted: Vec::new(),
             last_second: LastSecond::default(),
             has_begun_file: false,
             bytes: 0,
@@ -164,7 +167,10 @@ impl Reading {
             Ok(Offered::Idle) => Stop::Idle,
             end => {
                 self.has_broken_off = end.as_ref().is_err_and(|error| !error.is_passed);
-                (self.ended, self.cut) = (true, end.err().map(Cut::from));
+                (self.ended, self.cut) = (true, end.as_ref().err().map(Cut::from));
+                if let Err(Fault::Unconfirmed { frames, .. }) = end.map_err(|error| error.fault) {
+                    self.held_back = frames;
+                }
                 Stop::Ended
             }
         }
@@ -233,12 +239,15 @@ impl Reading {
             early.or(is_full.then_some((burst.len() - 1, (Stop::Full, true))))
         });
         (self.last_second, self.before_doubted) = (last_second, before_doubted);
-        // A later run offers that frame again, when the next may have come to bear it out.
-        if stop == Stop::Ended
+        // A later run offers these again, when later ones may have come to bear them out.
+        if stop == Stop::Ended && !self.held_back.is_empty() {
+            self.doubted = std::mem::take(&mut self.held_back);
+            intake.refuse(self.mark.frames + 1, self.doubted.len() as u64, Refusal::Future);
+        } else if stop == Stop::Ended
             && let Some((mark, frame)) =
                 self.before_doubted.take_if(|(it, _)| it.frames + 1 == self.mark.frames)
         {
-            (self.mark, self.doubted) = (mark, Some(frame));
+            (self.mark, self.doubted) = (mark, vec![frame]);
         }
         stop
     }

@@ -81,7 +81,10 @@ impl Reading {
         match recognition {
             Recognition::Same if self.held.is_none() || goes_on => self.is_apart = Some(false),
             Recognition::Same | Recognition::New => self.begin_file(ledger.progress.last),
-            Recognition::Earlier => (self.held, self.ended, self.is_refused) = (None, true, true),
+            Recognition::Earlier => {
+                (self.held, self.ended, self.is_refused) = (None, true, true);
+                self.held_back.clear();
+            }
             Recognition::Empty => {}
         }
         Ok(Some(recognition))
@@ -183,6 +186,7 @@ impl Reading {
     }
 
     fn give_up(&mut self, message: String) -> Place {
+        self.held_back.clear();
         // The run must still close the source, as one with nothing new does.
         (self.known.newest, self.is_refused) = (None, true);
         (self.held, self.ended, self.cut) = (None, true, Some(Cut { message, mid_frame: false }));
@@ -296,6 +300,7 @@ impl Reading {
         let reopen = self.reopen.as_mut().ok_or(SPENT_PIPE.to_owned())?;
         self.frames = reopen()?;
         (self.held, self.ended, self.cut, self.has_broken_off, self.bytes) = Default::default();
+        self.held_back.clear();
         (self.taken, self.file_began_at, self.part) = (0, 0, self.frames.part());
         Ok(())
     }

@@ -227,8 +227,22 @@ fn losses(
             (None, Some(most)) => format!("at most {most}"),
             (None, None) => "an unknown number of".into(),
         };
-        let what =
-            format!("was blind for {seconds:.1} s with no ingress, and missed {frames} frames");
+        let in_all = source.missed.saturating_add(source.maybe_missed);
+        let earlier = match gap.frames.or(gap.at_most).is_some_and(|last| last < in_all) {
+            true => {
+                format!(" in its last gap, and up to {in_all} in all that have a count or a bound")
+            }
+            false => String::new(),
+        };
+        let what = match source.live {
+            true => format!(
+                "was blind for {seconds:.1} s with no ingress, and missed {frames} frames{earlier}"
+            ),
+            false => {
+                "was sealed amid a pipe, and missed the frames that its ingest had not yet spooled"
+                    .into()
+            }
+        };
         found.push((Kind::FramesMissed, what));
     } else if activity.missed.is_recent()
         || unlisted.gap_until > progress.observed()
