@@ -13,7 +13,7 @@ use super::notes::{clock_offset, is_step};
 use super::overlap::Overlap;
 use super::run::{Errand, Finder, Run};
 use super::sys::wall_clock;
-use super::watcher::{End, LAPSE, Watching};
+use super::watcher::{Books, End, LAPSE, Watching};
 use super::{Counters, leftover};
 use seine_capture::{Adoption, Borrower, Fault, Frames, Next, ReadError};
 
@@ -23,8 +23,8 @@ const PREFETCHED_FRAMES: usize = 16;
 const FOUND_AHEAD_FROM_FRAMES: usize = 8_192;
 /// A rest ends before frames at this speed would fill the ring.
 const FASTEST_BYTES_PER_NS: u64 = 4;
-/// After a lapse the watcher needs up to four looks, unless the kernel's locks hold it up.
-const CATCHES_UP_WITHIN: Duration = Duration::from_millis(500);
+/// One look takes less, unless the kernel's locks hold it up.
+const LOOKS_WITHIN: Duration = Duration::from_millis(500);
 
 pub struct Reader {
     name: String,
@@ -101,15 +101,18 @@ impl Reader {
 
     /// Frames that are read before the watcher has looked would go ahead of the news of a loss among them.
     fn await_look(&mut self) {
-        let looked_at = self.watcher.books().looked_at;
-        if looked_at.is_some_and(|at| at.elapsed() >= LAPSE) && looked_at != self.lapsed_at {
-            let began = Instant::now();
-            let is_stale =
-                || self.watcher.books().looked_at.is_some_and(|at| at.elapsed() >= LAPSE);
-            while is_stale() && began.elapsed() < CATCHES_UP_WITHIN {
-                thread::sleep(Duration::from_millis(1));
+        let mut waiting = None;
+        loop {
+            let Books { looked_at, doubting_looks, .. } = *self.watcher.books();
+            if looked_at.is_none_or(|at| at.elapsed() < LAPSE) || looked_at == self.lapsed_at {
+                return;
             }
-            self.lapsed_at = self.watcher.books().looked_at;
+            waiting.take_if(|(looks, _)| *looks < doubting_looks);
+            if waiting.get_or_insert((doubting_looks, Instant::now())).1.elapsed() >= LOOKS_WITHIN {
+                self.lapsed_at = looked_at;
+                return;
+            }
+            thread::sleep(Duration::from_millis(1));
         }
     }
 

@@ -44,6 +44,7 @@ pub struct Books {
     pub failure: Option<io::Error>,
     /// When the last look began that has left nothing from before a lapse to be found.
     pub looked_at: Option<Instant>,
+    pub doubting_looks: usize,
     /// The index of the interface, or 0.
     pub interface: u32,
     pub adoption: Option<Adoption>,
@@ -270,8 +271,11 @@ impl Watcher {
         }
         self.look()?;
         self.publish();
-        if !(has_lapsed && self.plan.is_some() && self.audit.is_in_doubt()) {
-            lock(&self.books).looked_at = Some(began);
+        let is_in_doubt = has_lapsed && self.plan.is_some() && self.audit.is_in_doubt();
+        let mut books = lock(&self.books);
+        books.doubting_looks += 1;
+        if !is_in_doubt || books.doubting_looks > LOOKS_ON_THE_WAY {
+            (books.looked_at, books.doubting_looks) = (Some(began), 0);
         }
         Ok(())
     }

@@ -338,7 +338,7 @@ impl File {
     /// Those are judged anew by the next run, and a receipt has one verdict for each.
     fn take_back_doubt(&mut self) -> u64 {
         let frames = self.frames_in_doubt();
-        (0..frames).for_each(|_| self.refusals.take_back_last_frame());
+        self.refusals.take_back_last(frames);
         self.totals.take_back_future(frames);
         frames
     }

@@ -101,8 +101,8 @@ impl RefusalList {
         }
     }
 
-    pub(crate) fn take_back_last_frame(&mut self) {
-        self.runs.back_mut().into_iter().for_each(|run| run.frames -= 1);
+    pub(crate) fn take_back_last(&mut self, frames: u64) {
+        self.runs.back_mut().into_iter().for_each(|run| run.frames -= frames);
         self.bytes -= self.runs.pop_back_if(|run| run.frames == 0).map_or(0, |run| run.bytes());
     }
 }

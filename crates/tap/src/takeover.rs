@@ -5,7 +5,7 @@
 //! [`edge`] lists each frame that the journal has, and this capture strikes out one of its own for
 //! each. None of that needs the two to hold their frames in the same order.
 //!
-//! Equal frames that their times leave in doubt get a [`count`]. Where the lag is unknown or the edge does not fit, it starts where it is surely later, and that
+//! Equal frames also get a [`count`]. Where the lag is unknown or the edge does not fit, it starts where it is surely later, and that
 //! is a gap.
 
 mod count;
@@ -99,7 +99,12 @@ impl Window {
             Lag::Unknown => (self.without_lag(mark)?, None),
             found @ (Lag::Known(lag) | Lag::Told(lag)) => {
                 let mut cut = self.cut(mark, lag, matches!(found, Lag::Told(_)))?;
-                if let None | Some(Seam::Doubtful(..)) = cut {
+                // Equal frames that come at even steps fit just as well one step further.
+                let has_twins =
+                    HashSet::from_iter(mark.last_hashes()).len() < mark.last_hashes().count();
+                if matches!(cut, None | Some(Seam::Doubtful(..)))
+                    || has_twins && matches!(cut, Some(Seam::Whole(_)))
+                {
                     cut = self.count(mark, lag)?.map(Seam::Whole).or(cut);
                 }
                 match cut {

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """An ingress is killed, and the next captures another copy of the mirror, as on another machine. The frames in between are in
 no count. With `control`, it captures the same interface.
-With `deleted`, the first one's interface is deleted after those frames, and made anew for the next."""
+With `deleted`, the first one's interface is deleted after those frames, and made anew for the next, which must accept them."""
 
 import sys
 import time
 
-from lib.base import CONTROL, main, sh
+from lib.base import CONTROL, main, sh, until
 from lib.live import await_sources, finish, gaps, ingest, scan, send, source, up
 from lib.taps import tap, wires
 
@@ -30,8 +30,8 @@ def body():
     ingest("second", "east" if CONTROL or is_deleted else "east=copy")
     await_sources("east")
     if is_deleted:
-        east = source("east")
-        return east["accepted"] + east["missed"] != 60 and f"30 frames are in no count: {gaps(east)}"
+        is_whole = until(lambda: source("east")["accepted"] == 60, 15, 0.2)
+        return not is_whole and f"the old ring's 30 frames are not accepted: {gaps(source('east'))}"
     _, _, count = finish(1)
     return count["east"]["uncounted"] and f"the counts do not add up: {count['east']}"
 

@@ -149,6 +149,14 @@ fn such_frames_are_counted_from_those_that_came_only_once() {
 }
 
 #[test]
+fn the_count_also_decides_where_equal_frames_fit_one_step_further() {
+    let theirs = wire(MS, |n| if n % 110 == 0 { n } else { 1 });
+    let mut ours = delayed(&theirs, 300 * MS);
+    ours[7_925..].iter_mut().for_each(|frame| frame.0 += MS);
+    assert_whole(&theirs, &ours, 1);
+}
+
+#[test]
 fn no_order_among_frames_is_needed() {
     let rng = &mut fastrand::Rng::with_seed(1);
     for (series, lag) in [(0, 0), (1, 0), (1, 700 * MS), (1, 2_200 * MS)] {
