@@ -12,6 +12,7 @@ use super::TapIngress;
 use super::chunk::Chunk;
 use super::clock::TapClock;
 use super::recorder::Recorder;
+use super::sightings::{Finding, Witness};
 use crate::actor::Now;
 use crate::admission::Permit;
 use crate::message::map::Map;
@@ -86,13 +87,35 @@ impl TapIngress {
             }
         }
         for nth in 0..self.salvage.rings.len() {
-            for chunk in self.salvage.rings[nth].read(now) {
+            let mut chunks = self.salvage.rings[nth].read(now);
+            chunks.truncate(self.trusted_chunks(&chunks));
+            for chunk in chunks {
                 self.spool.push_salvaged(chunk);
                 self.look_again();
             }
         }
         self.dismiss_spent_rings(false);
         Ok(())
+    }
+
+    /// How many of a ring's chunks may be sent. Another port may have gone dead or carry other traffic by
+    /// now, so its chunks take the place of this capture's only as far as both are seen to get the same frames.
+    fn trusted_chunks(&self, chunks: &[Chunk]) -> usize {
+        let Some(last) = chunks.last().filter(|it| it.tap.mark.port != self.stream.seat().port)
+        else {
+            return chunks.len();
+        };
+        let Some(own) = &self.recorder else { return 0 };
+        let is_shared = |chunk: &Chunk| {
+            let its = chunk.tap.mark.sample().iter().filter(|it| it.time >= chunk.outline.from);
+            let mut told =
+                its.map(|it| Witness::told(*it, last.tap.mark.since..last.outline.until));
+            told.any(|it| matches!(own.trail().find(&it, own.losses()), Finding::Seen(Some(_))))
+        };
+        // The later of two such chunks shows that the earlier one had its frames up to its end.
+        let shared = chunks.windows(2).rposition(|pair| pair.iter().all(is_shared));
+        let earlier = chunks.partition_point(|chunk| chunk.outline.until <= own.since());
+        shared.map_or(0, |nth| nth + 1).max(earlier)
     }
 
     fn take_ring(
