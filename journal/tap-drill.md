@@ -140,3 +140,7 @@ otherwise. Those marked * have no short form.
 | `interface-down`, `tap-silent`, `no-live-tap`, `keeper-disk-full`, `worker-dead`, `slow-tap` | The status tells the truth |
 | `medley`\* | 150 s of crashes, handovers, pauses, cuts and outages, drawn by `--seed`, with a standby for each tap |
 | `source-late` | A tap that was left behind is refused as `late`, and named |
+
+## Restarts that do not wait
+`rough-restarts`, `crash-amid-a-flap` and `crash-amid-a-step` came with [what lies with a ring](what-lies-with-a-ring.md). In six short runs of each, beside a load of 70 to 140, no frame was lost or doubled and no alert was wrong.
+Seven of those 18 failed on a healthy alert that took 1.1 to 6.6 s. Six of them had their keepers on a disk that builds kept busy, three beside `crash-alone`, which failed in the same second. They were not traced further.
