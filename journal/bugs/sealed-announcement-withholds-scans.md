@@ -5,7 +5,7 @@
 
 **Cause.** A sealed file may have carried the taps' answers, and that was assumed of one with no frame too.
 
-**Fix.** A source that never had a frame lists no absence, like one that was never announced.
+**Fix.** An announced source that no ingress has taken up lists no absence. The first fix spared every source with no frame, but a file that is cut off before its first batch may well have had the answers, and a test said so.
 
 **Cost.** None.
 

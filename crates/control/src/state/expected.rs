@@ -54,7 +54,10 @@ impl Control {
                         && progress.totals.accepted > expectation.accepted
                 }
             };
-            if is_given_up || has_come {
+            let is_being_sealed = info.abandoned
+                && progress.standing == Standing::Open
+                && progress.session == expectation.session;
+            if is_given_up && !is_being_sealed || has_come {
                 continue;
             } else if progress.standing != Standing::Open {
                 let claim = Claim { name: info.name.clone(), live: false, after_session: None };

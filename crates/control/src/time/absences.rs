@@ -45,10 +45,11 @@ impl Control {
         let restart = restart.as_nanos().try_into().unwrap_or(Time::MAX);
         let mut begun = Vec::from_iter(match progress.standing {
             // A file that did not end by itself may have carried the taps' answers. One that
-            // never had a frame is like one that was never announced.
+            // never came is like one that was never announced.
             Standing::Ended if !info.live => {
+                let never_came = progress.last.is_none() && self.is_expected(source);
                 let is_cut_short = progress.next_batch == self.progress[&source].next_batch;
-                (is_cut_short && has_others && progress.last.is_some())
+                (is_cut_short && has_others && !never_came)
                     .then(|| absence(LONGEST_ABSENCE, Reach::Handshakes))
             }
             _ if progress.is_one_way.is_none() && !is_unsampled => return,

@@ -205,7 +205,14 @@ impl Pool {
         self.apply_rules(&mut client)?;
         match self.history {
             Some(History::For(keep)) => local.keep_history(&mut client, keep, self.history_size)?,
-            Some(History::Off) => local.end_history(&mut client)?,
+            Some(History::Off) => {
+                local.end_history(&mut client)?;
+                let folder = local.access.dir.join("history");
+                if folder.exists() {
+                    let folder = folder.display();
+                    eprintln!("note: the stored records stay in {folder}, until you delete that");
+                }
+            }
             None => {}
         }
         match self

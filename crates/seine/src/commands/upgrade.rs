@@ -50,7 +50,7 @@ pub fn switch(local: &Local, with: Option<&Path>) -> anyhow::Result<ExitCode> {
             if !local.may_be_at_work(&local.of_other_builds()?)? {
                 return Ok(local.check_drained()?);
             }
-            running_build(local, with)?.drain(interruption).context(
+            running_build(local, with).and_then(|it| it.drain(interruption)).context(
                 "nothing was stopped, since the cluster cannot be drained (see --with and --no-drain)",
             )
         })

@@ -44,6 +44,7 @@ fn sample(arg: &Arg, folder: &Path) -> (String, String) {
     // The help's words say what is a path, whatever type the flag has.
     let kind = arg.get_value_names().unwrap()[0].as_str();
     if kind.ends_with("FILE")
+        || kind.starts_with("FOLDER|")
         || ["FOLDER", "DIR", "D", "NEW", "PATH", "PROGRAM", "TARGET"].contains(&kind)
     {
         let name = if kind.contains('=') { "name=" } else { "" };
