@@ -14,6 +14,13 @@ And a keeper took drained data for a switch, so one that crashed after the drain
 A keeper with another build's folder greets as `BUILD~waiting`. All other parties refuse that, and take it for no build that is installed. Waiting keepers tell each other their names.
 One goes on once most of control's holders wait too, or refuse it as the plain build. It needs no new message between builds.
 
+## What a check of this found
+- A keeper that comes back with an *empty* disk has no folder of another build, and so does not wait. Beside it, one election took all worker nodes to the new build, and stopped all alerts. 0.7.0 held.
+  So while any keeper of its own build answers, a node now follows only two that refuse it. A cluster with one replica and a removed keeper that still runs therefore stays behind, as before.
+- A keeper whose drain had been called off counted an undrained one toward its quorum. Each now says how far it knows control's log if that shows no drain, and a later one does not count.
+
+`upgrades/empty-keeper-lures-*` and `upgrades/stale-drain-*` show them.
+
 ## The released builds
 Their worker nodes cannot be reached by a later build, so nothing can make them follow. A removed keeper that still runs and a quick archiver show in the status, so `seine drain` names them and refuses.
 Raising `archive_after_ms` for the switch was the other way, but something would have to put it back afterwards. A keeper whose restart fails cannot be foreseen.

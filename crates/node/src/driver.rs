@@ -299,12 +299,17 @@ impl<A: Actor + ?Sized> Driver<A> {
         }
     }
 
-    /// The other builds that keepers run, if no quorum of this one answers. A keeper takes its
-    /// folder up with another build only beside a quorum; see [`crate::switch`].
+    /// The other builds that keepers run, if no keeper of this one answers. Or else those that several run,
+    /// if no quorum of this one does. One may only have come back empty; see [`crate::switch`] for the others.
     pub fn refused_by(&self) -> Vec<String> {
-        let is_alone = uptime().saturating_sub(self.led_at) > SECOND_POLL_ANSWERED;
-        let peers = if is_alone { self.wire.refused_peers() } else { Vec::new() };
-        peers.into_iter().map(|peer| peer.build).collect()
+        let is_past = |at| uptime().saturating_sub(at) > SECOND_POLL_ANSWERED;
+        let peers = if is_past(self.led_at) { self.wire.refused_peers() } else { Vec::new() };
+        let keepers = || peers.iter().filter(|it| it.role == Role::Keeper);
+        let has_company = |peer: &&RefusedPeer| {
+            keepers().any(|other| other.build == peer.build && other.name != peer.name)
+        };
+        let switched = keepers().filter(|it| is_past(self.heard_at) || has_company(it));
+        switched.map(|peer| peer.build.clone()).collect()
     }
 
     /// Fails once the cluster has switched to the build that is now installed here.

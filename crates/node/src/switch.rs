@@ -8,9 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use seine_cluster::message::wire;
 use seine_cluster::{GroupId, Keeper, Legacy, Survey};
 use seine_encryption::Keyring;
 use seine_net::{ConnectionId, Endpoint, Greeting, Incoming, Role};
+use serde::{Deserialize, Serialize};
 
 use crate::program::build;
 use crate::timers::GLANCE_EVERY;
@@ -47,7 +49,14 @@ pub(crate) fn waiting_build() -> String {
     format!("{}~waiting", build())
 }
 
-/// Where waiting keepers tell each other their names.
+/// What waiting keepers tell each other.
+#[derive(Serialize, Deserialize)]
+struct Presence {
+    name: String,
+    /// How far it knows control's log, if that shows no drain.
+    undrained_at: Option<u64>,
+}
+
 struct WaitingRoom {
     endpoint: Endpoint,
     name: String,
@@ -63,12 +72,15 @@ impl WaitingRoom {
         let greeting = Greeting { build: waiting_build(), name: name.into() };
         let heard = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let hear = {
-            let (heard, holders) = (heard.clone(), legacy.holders.clone());
+            let (heard, holders, index) = (heard.clone(), legacy.holders.clone(), legacy.index);
             move |incoming| {
                 if let Incoming::Frame { role: Role::Keeper, frame, .. } = incoming
-                    && let Some(name) = holders.iter().find(|it| it.as_bytes() == frame)
+                    && let Ok((Presence { name, undrained_at }, _)) = wire::unpack(&frame)
+                    && holders.contains(&name)
+                    // Otherwise this keeper's drain has been called off since.
+                    && undrained_at.is_none_or(|it| it <= index)
                 {
-                    heard.lock().insert(name.clone(), Instant::now());
+                    heard.lock().insert(name, Instant::now());
                 }
             }
         };
@@ -82,8 +94,9 @@ impl WaitingRoom {
         let mut told_at = self.told_at.lock();
         if told_at.is_none_or(|at| at.elapsed() >= GLANCE_EVERY) {
             *told_at = Some(Instant::now());
-            let name = bytes::Bytes::from(self.name.clone());
-            self.others.iter().for_each(|to| self.endpoint.send(*to, vec![name.clone()]));
+            let undrained_at = (legacy.is_drained != Some(true)).then_some(legacy.index);
+            let presence = wire::pack(&Presence { name: self.name.clone(), undrained_at });
+            self.others.iter().for_each(|to| self.endpoint.send(*to, vec![presence.clone()]));
         }
         let (running, heard) = (self.endpoint.other_builds(), self.heard.lock());
         let has_come = |name: &&String| {

@@ -4,9 +4,8 @@
 A local cluster has `--history 10s`, and is ended by the manual's `seine up --history off`. Its records must still go,
 or the command must say that they stay. With `control` it is ended by `seine archive --off`."""
 
-import time
-
-from lib import base, history_rig as rig
+from lib import base
+from lib import history_rig as rig
 from lib.base import CONTROL, D, must, say, until
 from lib.local import cli
 

@@ -5,8 +5,8 @@ makes every shard compare all names with each other, so the alert of a file of 3
 import time
 
 from lib.base import CONTROL, T, main, must, say
-from lib.frames import pcap, scan, udp
 from lib.core import cli
+from lib.frames import pcap, scan, udp
 from lib.local import N, parse, up
 
 T0 = 1_799_000_000

@@ -88,11 +88,8 @@ pub fn size(text: &str) -> Result<u64, String> {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (Some(place), Some(keep)) = (&args.to, args.keep) else {
-        let mut client = args.cluster.client()?;
-        client.make_change(if args.on { Request::History(true) } else { Request::EndHistory })?;
-        if let Some(version) = client.status()?.rules.waiting {
-            super::rules::wait_for_start(&mut args.cluster.patient_client()?, version)?;
-        }
+        args.cluster.client()?.status()?;
+        turn_history(&mut args.cluster.patient_client()?, args.on)?;
         match args.on {
             true => eprintln!("The flow history is on."),
             false => eprintln!("The flow history is off, until `seine archive --on`."),
@@ -123,6 +120,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (shelf, answer) = (|wake| archive.into_shelf(wake), move |it: &[u8]| service.answer(it));
     run_archiver(&access, (options, &listen), shelf, answer, stop).map_err(follow_upgrade)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns once that holds. It may wait with other rules for a source that is away.
+pub fn turn_history(client: &mut Client, is_on: bool) -> anyhow::Result<()> {
+    client.make_change(if is_on { Request::History(true) } else { Request::EndHistory })?;
+    let waiting = client.status()?.rules.waiting;
+    waiting.map_or(Ok(()), |version| super::rules::wait_for_start(client, version))
 }
 
 fn own_access(args: &Args) -> anyhow::Result<Access> {

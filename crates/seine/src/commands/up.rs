@@ -206,6 +206,7 @@ impl Pool {
         match self.history {
             Some(History::For(keep)) => local.keep_history(&mut client, keep, self.history_size)?,
             Some(History::Off) => {
+                super::archive::turn_history(&mut client, false)?;
                 local.end_history(&mut client)?;
                 let folder = local.access.dir.join("history");
                 if folder.exists() {
