@@ -17,7 +17,7 @@ One goes on once most of control's holders wait too, or refuse it as the plain b
 ## What a check of this found
 - A keeper that comes back with an *empty* disk has no folder of another build, and so does not wait. Beside it, one election took all worker nodes to the new build, and stopped all alerts. 0.7.0 held.
   So while any keeper of its own build answers, a node now follows only two that refuse it. A cluster with one replica and a removed keeper that still runs therefore stays behind, as before.
-- A keeper whose drain had been called off counted an undrained one toward its quorum. Each now says how far it knows control's log if that shows no drain, and a later one does not count.
+- A keeper whose drain had been called off counted an undrained one toward its quorum. Each now says how far it knows control's log if that shows no drain, and a later one does not count. That alone changed nothing: a waiting keeper also asks the others for a survey, under the plain build and its own name, and so passed for one that had switched. It now asks under another name.
 
 `upgrades/empty-keeper-lures-*` and `upgrades/stale-drain-*` show them.
 

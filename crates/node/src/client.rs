@@ -66,8 +66,17 @@ pub struct Client {
 
 impl Client {
     pub fn connect(access: &Access, patience: Patience) -> Result<Self, Error> {
+        Self::connect_as("", access, patience)
+    }
+
+    /// Peers of another build know it by this name.
+    pub(crate) fn connect_as(
+        name: &str,
+        access: &Access,
+        patience: Patience,
+    ) -> Result<Self, Error> {
         let operator = Operator::new(access.keepers(), random());
-        Ok(Self { driver: Driver::dialing(Box::new(operator), access)?, patience })
+        Ok(Self { driver: Driver::dialing_as(name, Box::new(operator), access)?, patience })
     }
 
     pub fn access(&self) -> &Access {

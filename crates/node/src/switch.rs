@@ -139,8 +139,10 @@ pub(crate) fn await_switch(
     access.seeds.extend(legacy.keepers.iter().cloned());
     // Whoever answers runs this build, and so has found a drain, or has been told to do without.
     let has_switched = |it: &Survey| it.is_running || it.control_index >= legacy.index.max(1);
-    Client::connect(&access, Patience::new(None, |_| {}))?.survey_until(&[], |survey| {
-        room.has_quorum(&legacy) && is_drained || has_switched(survey) || stop.load(Relaxed)
-    })?;
+    // Under the keeper's own name, other waiting ones would take it for one that has switched.
+    Client::connect_as(&format!("{name}, waiting"), &access, Patience::new(None, |_| {}))?
+        .survey_until(&[], |survey| {
+            room.has_quorum(&legacy) && is_drained || has_switched(survey) || stop.load(Relaxed)
+        })?;
     Ok(!stop.load(Relaxed))
 }

@@ -346,7 +346,7 @@ impl Segment {
     }
 
     fn decode<T: Spooled>(&self, at: Extent, mut record: Vec<u8>) -> io::Result<T> {
-        decode(&self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)?)
+        decode(self.cipher.decrypt(at.offset, &mut record).ok_or_else(damaged)?)
     }
 }
 
