@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use super::v1::{Alert, Append, Unforwarded};
 use super::v1::{
@@ -155,7 +156,9 @@ shapes! {
     enum Reassembly { AfterAll, BeforeGroups, BeforeAll }
     struct LastSecond { earlier: Tail, until: u64, is_apart: bool, own: Tail, is_own_told: bool }
     struct Tail { spans: Vec<TailSpan>, whole_from: u64 }
-    struct TailSpan { earliest: u64, latest: u64, digests: Bytes }
+    struct TailSpan {
+        earliest: u64, latest: u64, #[serde(deserialize_with = "words")] digests: Bytes,
+    }
     struct TapBatch {
         mark: TapMark, blind_spans: Vec<BlindSpan>, is_one_way: Option<bool>,
         redated: Option<Redated>,
@@ -182,6 +185,11 @@ shapes! {
         blind_spans: Vec<BlindSpan>, blind_spots: Vec<BlindSpot>, group_key: Option<u64>,
         redated: Vec<Redated>,
     }
+}
+
+fn words<'a, D: Deserializer<'a>>(from: D) -> Result<Bytes, D::Error> {
+    let is_whole = |bytes: &Bytes| bytes.len().is_multiple_of(size_of::<u64>());
+    Some(Bytes::deserialize(from)?).filter(is_whole).ok_or(D::Error::custom("a part of a word"))
 }
 
 // The store.
