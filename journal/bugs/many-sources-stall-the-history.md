@@ -5,8 +5,8 @@
 
 **Cause.** Each shard searched all names for each ranked one.
 
-**Fix.** It looks them up in a map, and passes the unused numbers once.
+**Fix.** It looks them up in a map, and passes the unused numbers once. That is not shown to be enough: 20 runs at once on 12 busy cores all failed, with 2.7 to 12 s. Each shard still copies and compares all names.
 
 **Cost.** None.
 
-**Tests.** `history/history-of-many-files-stalls-each-new-source.py`.
+**Tests.** `history/history-of-many-files-stalls-each-new-source.py`, which is still listed as open.
