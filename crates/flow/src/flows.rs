@@ -249,10 +249,15 @@ impl Flows {
                 (stamp.time, source),
             )
         };
-        let is_of_first_source = &mut |ends: &_, stamp: Stamp| {
+        let is_of_first_source = &mut |ends: &_, arrival: &seine_model::Arrival| {
+            let stamp = arrival.stamp();
             let source = ranking.source_of(stamp).unwrap_or(stamp.source.into());
             let memory = (&mut **sightings.borrow_mut(), &history.borrow().memories);
-            crate::seen_twice::is_of_first_source(memory, ends, (stamp.time, source))
+            crate::seen_twice::is_of_first_source(
+                memory,
+                (ends, arrival.fingerprint),
+                (stamp.time, source),
+            )
         };
         let datagrams = &datagrams;
         Turns {

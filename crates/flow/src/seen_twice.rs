@@ -4,7 +4,7 @@
 //! datagrams, and TCP segments that have no handshake or answer. It goes by what they say, and
 //! by where and when. One source is no proof of a repeat, since a capture may hold several taps' frames.
 
-use seine_model::{Endpoints, Fingerprint, Time};
+use seine_model::{Endpoints, Fingerprint, Time, proto};
 
 use crate::memories::{MS, Memories};
 use crate::sightings::Sightings;
@@ -52,16 +52,18 @@ pub fn is_copy(
     false
 }
 
-/// Notes a packet from the client of `ends`, and says whether it counts towards a rate. A flood's packets look like
-/// copies, so this goes by place alone: one source counts for a direction, until that has been silent there for a skew.
+/// Notes a packet from the client of `ends`, and says whether it counts towards a rate. A flood's packets may look like
+/// copies, so among those that are alike only one source's count, until that has shown none for a skew.
 #[inline]
 pub fn is_of_first_source(
     (sightings, names): (&mut Sightings, &Memories),
-    ends: &Endpoints,
+    (ends, fingerprint): (&Endpoints, Fingerprint),
     (now, source): (Time, u32),
 ) -> bool {
-    let name =
-        names.hashed(&Endpoints { proto: DIRECTION, ..*ends }).with(u64::from(ends.proto) << 32, 0);
+    // A firewall may change what a segment says.
+    let content = if ends.proto == proto::UDP { fingerprint.content() } else { 0 };
+    let name = names.hashed(&Endpoints { proto: DIRECTION, ..*ends });
+    let name = name.with(u64::from(content) << 40 | u64::from(ends.proto) << 32, 0);
     let place = name.with(u64::from(source) + 1, 0);
     let is_first = sightings.look_up(place, now, |age| age.is_some()).is_some();
     let is_free = sightings.look_up(name, now, |age| is_first || age.is_none()).is_none();

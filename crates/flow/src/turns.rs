@@ -45,7 +45,7 @@ pub struct Turns<'a> {
     pub keep_in_use: &'a mut dyn FnMut(&Endpoints, Time, bool),
     pub is_copy: &'a mut IsCopy<'a>,
     /// As [`seen_twice::is_of_first_source`](crate::seen_twice::is_of_first_source).
-    pub is_of_first_source: &'a mut dyn FnMut(&Endpoints, Stamp) -> bool,
+    pub is_of_first_source: &'a mut dyn FnMut(&Endpoints, &Arrival) -> bool,
     /// The flows that have had their first reply so far.
     pub replies: u64,
 }
@@ -356,7 +356,7 @@ impl Turns<'_> {
             // Or another tap's copy of this packet would be its first repeat.
             if self.config.wants(EventKind::TryRepeated) {
                 let ends = Ends(&ends()).endpoints(sender(arrival));
-                (self.is_of_first_source)(&ends, arrival.stamp());
+                (self.is_of_first_source)(&ends, arrival);
             }
         }
         (flow.state, flow.deadline) = (step.state, step.deadline);
@@ -462,7 +462,7 @@ impl Turns<'_> {
             if let EventData::TryRepeated { packets, .. } | EventData::StrayAnswer { packets, .. } =
                 &mut data
             {
-                if !(self.is_of_first_source)(&endpoints, arrival.stamp()) {
+                if !(self.is_of_first_source)(&endpoints, arrival) {
                     return;
                 }
                 *packets = on_wire;

@@ -16,6 +16,8 @@ pub(super) const CAUSE_ELSEWHERE: Time = 30 * SECOND;
 pub(super) struct Silence {
     missing: Missing,
     pub since: Time,
+    /// The flow shows that something was sent and not seen, so the least loss explains it.
+    pub is_sure_loss: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,12 +138,10 @@ impl Silence {
             | E::ContactWithheld {}
             | E::AnswerWithheld {} => return None,
         };
-        Some(Self { missing, since: tried_at.saturating_sub(before.saturating_add(TAP_SKEW)) })
-    }
-
-    /// Whether it shows that something was sent and not seen. The least loss explains that.
-    pub fn is_sure_loss(self) -> bool {
-        self.missing == Missing::Credentials
+        let since = tried_at.saturating_sub(before.saturating_add(TAP_SKEW));
+        // With no handshake, the client's side may pass no tap at all.
+        let is_sure_loss = matches!(event.data, E::LoginFailed { spoofable: false, .. });
+        Some(Self { missing, since, is_sure_loss })
     }
 
     /// Whether a loss can explain it, on the source that carried the try or on another.

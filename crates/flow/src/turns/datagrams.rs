@@ -36,10 +36,7 @@ impl Turns<'_> {
         self.age(flow, turn, step);
         self.step_on(flow, arrival, step);
         // A flood repeats one datagram, so this cannot leave out what passes for a copy.
-        if readers.measures(&packet)
-            && arrival.seen_bytes.is_none()
-            && (self.is_of_first_source)(&Ends(&ends).endpoints(sender(arrival)), arrival.stamp())
-        {
+        if readers.measures(&packet) && arrival.seen_bytes.is_none() {
             self.measure(flow, arrival, &packet);
         }
         if !is_copy & step.has(effect::READS) {
@@ -54,7 +51,14 @@ impl Turns<'_> {
         let (answered, sealed) =
             (flow.has(of(!sender, bit::SENT)), amplifiers::is_sealed(packet.payload));
         let ending = amplifiers::ending(packet);
-        for (service_port, from_client) in self.config.readers().amplifiers(packet) {
+        let ends = Ends(&self.burst.ends(arrival.series)).endpoints(sender);
+        let counts = (self.is_of_first_source)(&ends, arrival);
+        // A request speaks for its service, so it is left out only where its ID proves it a copy.
+        let may_be_new = counts || !arrival.fingerprint.is_numbered();
+        let services = self.config.readers().amplifiers(packet);
+        for (service_port, from_client) in
+            services.filter(|it| if it.1 { counts } else { may_be_new })
+        {
             let data = EventData::ServiceDatagram {
                 from_client,
                 length,
