@@ -36,4 +36,4 @@ Control replicates the archive's id, and the places where archivers have found i
 | In a new place, after all others have stopped | A move, as in 0.7.0 |
 | Anywhere, after the history has been off, and with no archiver of the old one | A move |
 
-Which archivers ran beside each other is known only to control's leader. So if the lead changes while all sound archivers are down, a mistaken one in a new place takes over, and a gap is listed.
+At first only control's leader knew which archivers had run beside each other. A reboot of the machine with that leader and the sound archiver then let a mistaken one take over, so that is replicated too (`history/stray-archiver-takes-over-after-an-election.py`).

@@ -8,3 +8,5 @@
 **Cost.** The command takes up to one commit longer.
 
 **Test.** `history/history-off-strands-its-last-records.py`, `history/status-says-that-a-quiet-history-is-not-stored.py`.
+
+A later check found that nothing said what becomes of the stored records. With no archiver they no longer expire, so the command now names their folder and says so (`history/ended-local-history-is-never-deleted.py`).

@@ -8,3 +8,5 @@
 **Cost.** A commit in the overlap reads the stored files of its span.
 
 **Test.** `history/restore-stores-records-twice.py`, `tests/restores.rs` of the archive.
+
+The first fix had a fault of its own: once retention had deleted the lost cluster's files, the new timeline still claimed the span whose records it had left out. A file's deletion now cuts the coverage of every timeline that has passed its start (`history/restored-cluster-claims-expired-records.py`).

@@ -6,12 +6,18 @@ use seine_model::{SECOND, Time};
 
 /// Clocks that differ by less agree.
 const SLACK: Time = 60 * SECOND;
+/// A machine that boots with a clock far ahead looks like one that was off for long. It gets so long to be set right.
+const SET_RIGHT_WITHIN: Duration = Duration::from_secs(3600);
 
 /// Its witnesses are this machine's clock, the keepers', and the uptime, which alone shows a step of both.
 pub struct Clock {
     keep: Time,
+    /// When the newest file was stored, as of this process's start.
+    pub last_stored: Option<Time>,
     /// Each at an uptime.
     keepers: Option<(Time, Duration)>,
+    /// Several of their clocks agree, so one fault cannot have set that.
+    is_vouched_for: bool,
     trusted: Option<(Time, Duration)>,
     doubted_since: Option<Duration>,
 }
@@ -22,16 +28,24 @@ fn by(now: Duration, (time, at): (Time, Duration)) -> Time {
 
 impl Clock {
     pub fn new(keep: Time) -> Self {
-        Self { keep, keepers: None, trusted: None, doubted_since: None }
+        Self {
+            keep,
+            last_stored: None,
+            keepers: None,
+            is_vouched_for: false,
+            trusted: None,
+            doubted_since: None,
+        }
     }
 
-    pub fn hear(&mut self, keepers: Time, uptime: Duration) {
-        self.keepers = Some((keepers, uptime));
+    pub fn hear(&mut self, keepers: Time, is_vouched_for: bool, uptime: Duration) {
+        (self.keepers, self.is_vouched_for) = (Some((keepers, uptime)), is_vouched_for);
     }
 
     /// It may be ahead, but is not behind.
     pub fn for_dating(&self, own: Time, uptime: Duration) -> Time {
-        self.keepers.map_or(own, |keepers| own.max(by(uptime, keepers)))
+        let keepers = self.keepers.map_or(own, |it| by(uptime, it));
+        if self.is_vouched_for { keepers } else { keepers.max(own) }
     }
 
     /// It may be behind, but is not ahead. It is 0 until the keepers have been heard.
@@ -50,7 +64,9 @@ impl Clock {
             self.trusted.map_or(own, |it| own.min(by(uptime, it)))
         };
         self.trusted = Some((time, uptime));
-        time
+        let is_young = uptime < SET_RIGHT_WITHIN.min(Duration::from_nanos(self.keep));
+        let proved = self.last_stored.filter(|_| is_young);
+        proved.map_or(time, |it| time.min(by(uptime, (it.saturating_add(SLACK), Duration::ZERO))))
     }
 
     /// This machine's clock less the keepers' in seconds, if they disagree.
@@ -70,7 +86,9 @@ fn no_one_clock_brings_a_deletion_forward_or_puts_it_off_for_good() {
         Vec::from_iter(days.iter().zip(100..).map(|(errors, day)| {
             let [own, keepers] = errors.map(|error| (day + error) as Time * DAY);
             let uptime = Duration::from_nanos(day as Time * DAY);
-            clock.hear(keepers, uptime);
+            clock.hear(keepers, true, uptime);
+            assert_eq!(clock.for_dating(own, uptime), keepers);
+            clock.hear(keepers, false, uptime);
             assert!(clock.for_dating(own, uptime) >= day as Time * DAY);
             (clock.for_deleting(own, uptime) / DAY) as i64 - day
         }))
@@ -79,4 +97,14 @@ fn no_one_clock_brings_a_deletion_forward_or_puts_it_off_for_good() {
     assert_eq!(errors(&[[0, 30]; 3]), [0; 3]);
     assert_eq!(errors(&[[-30, 0]; 5]), [-30, -30, -30, 0, 0]);
     assert_eq!(errors(&[[0, 0], [30, 30], [30, 30], [30, 30], [30, 30]]), [0, 0, 0, 0, 30]);
+}
+
+#[test]
+fn a_long_time_before_the_start_is_believed_only_after_a_while() {
+    let (stored, now) = (1_000 * SECOND, 9_000_000 * SECOND);
+    let mut clock = Clock { last_stored: Some(stored), ..Clock::new(600_000 * SECOND) };
+    clock.hear(now, true, Duration::ZERO);
+    assert_eq!(clock.for_deleting(now, Duration::ZERO), stored + SLACK);
+    let later = by(SET_RIGHT_WITHIN, (now, Duration::ZERO));
+    assert_eq!(clock.for_deleting(later, SET_RIGHT_WITHIN), later);
 }

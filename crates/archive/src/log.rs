@@ -203,8 +203,7 @@ impl Log {
         // The notes are older than the deletion of the first files.
         if is_all_lost && first_file > 0 {
             let latest = latest_before(&self.objects, &state, &files)?;
-            let theirs = state.clusters.iter_mut().filter(|it| it.first_file < first_file);
-            theirs.for_each(|it| it.coverage.forget_before(latest));
+            state.clusters.iter_mut().for_each(|it| it.coverage.forget_before(latest));
         }
         later.into_iter().for_each(|file| state.add_file(file));
         state.merges += 1;

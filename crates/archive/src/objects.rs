@@ -213,7 +213,7 @@ impl Objects {
 
     /// Does nothing if `from` is gone, as after an earlier call. It goes only once `to` has been seen.
     pub fn rename(&self, from: &str, to: &str) -> Result<(), Error> {
-        let Some(size) = self.size(from)? else { return Ok(()) };
+        let Some(size) = self.size(from)? else { return self.check_moved(from, to) };
         let renamed = match self.is_remote() {
             // A copy can fail after its "200 OK", which the client notices only for some causes.
             true => self
@@ -224,8 +224,17 @@ impl Objects {
         };
         match renamed {
             // Another archiver was quicker.
-            Err(_) if self.size(from)?.is_none() => Ok(()),
+            Err(_) if self.size(from)?.is_none() => self.check_moved(from, to),
             renamed => renamed,
+        }
+    }
+
+    /// One "not found" is no proof, since the caller may go on to delete `from`. Both are gone after a merge.
+    fn check_moved(&self, from: &str, to: &str) -> Result<(), Error> {
+        let folder = from.rsplit_once('/').map_or("", |(folder, _)| folder);
+        match self.size(to)?.is_none() && self.list(folder, "")?.iter().any(|it| it.0 == from) {
+            true => Err(self.failure(from, "it is listed, but is not found")),
+            false => Ok(()),
         }
     }
 

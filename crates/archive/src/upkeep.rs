@@ -17,6 +17,8 @@ use crate::{Archive, Error};
 /// A larger file is worth a search's visit as it is.
 pub(crate) const SMALL_BYTES: u64 = 8 << 20;
 pub(crate) const MERGED_RECORDS: u64 = 1 << 20;
+/// A merge then takes about a quarter of the memory.
+const MEMORY_PER_MERGED_RECORD: u64 = 2048;
 const MERGED_SECONDS: u64 = 3600;
 /// A merged file is deleted whole, so it takes at most this share of the retention and of the size.
 const MERGED_SHARE: u64 = 32;
@@ -124,7 +126,10 @@ impl Archive {
         state.first_file = last.last + 1;
         state.days.retain(|day, _| *day >= last.day);
         for cluster in &mut state.clusters {
-            let its = expired.iter().filter(|file| file.last >= cluster.first_file);
+            // What it has read again after a restore is in earlier files than its own.
+            let (first_file, furthest) = (cluster.first_file, cluster.coverage.furthest());
+            let its =
+                expired.iter().filter(|it| it.last >= first_file || it.span().start < furthest);
             cluster.coverage.forget_before(its.map(|file| file.span().end).max().unwrap_or(0));
         }
         match self.log.offer(number, state.clone(), None) {
@@ -139,7 +144,8 @@ impl Archive {
     }
 
     fn merge(&mut self, newest: Entry, retention: Retention, now: u64) -> Result<Entry, Error> {
-        let parts = self.shelf.mergeable(retention, now).to_vec();
+        let most_records = MERGED_RECORDS.min(self.memory_bytes / MEMORY_PER_MERGED_RECORD);
+        let parts = self.shelf.mergeable(retention, most_records, now).to_vec();
         let [first, .., last] = &parts[..] else { return Ok(newest) };
         let (mut packer, mut notes) = (Packer::default(), Vec::new());
         for part in &parts {
@@ -241,7 +247,7 @@ impl Archive {
 
 impl Shelf {
     /// The first run of small files to which no other can be added. So each record is merged once.
-    fn mergeable(&self, retention: Retention, now: u64) -> &[Name] {
+    fn mergeable(&self, retention: Retention, most_records: u64, now: u64) -> &[Name] {
         let seconds = MERGED_SECONDS.min(retention.keep / SECOND / MERGED_SHARE);
         let most_bytes = retention.bytes.map_or(u64::MAX, |bytes| bytes / MERGED_SHARE);
         let mut rest = &self.files[..];
@@ -253,7 +259,7 @@ impl Shelf {
                     && file.bytes < SMALL_BYTES
                     && file.day == first.day
                     && file.stored <= first.stored + seconds
-                    && records <= MERGED_RECORDS
+                    && records <= most_records
                     && bytes <= most_bytes
                     && !self.unreadable.contains(number)
             };

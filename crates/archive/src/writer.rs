@@ -21,6 +21,7 @@ pub struct Archive {
     pub(crate) log: Log,
     pub(crate) shelf: Shelf,
     pub(crate) clock: Arc<dyn Fn() -> Time + Send + Sync>,
+    pub(crate) memory_bytes: u64,
 }
 
 /// A pending file, and how far each delivery's shard and other timelines had come when its records were chosen.
@@ -44,7 +45,7 @@ impl Archive {
         }
         Identity::found(&log.objects)?;
         let clock = || SystemTime::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_nanos() as Time);
-        Ok(Self { log, shelf: Shelf::default(), clock: Arc::new(clock) })
+        Ok(Self { log, shelf: Shelf::default(), clock: Arc::new(clock), memory_bytes: u64::MAX })
     }
 
     /// Files are dated and deleted by this wall clock, which is the machine's unless one is given.
@@ -52,14 +53,28 @@ impl Archive {
         Self { clock: Arc::new(clock), ..self }
     }
 
+    /// Its merges and searches each take a part of so much.
+    pub fn with_memory(self, memory_bytes: u64) -> Self {
+        Self { memory_bytes, ..self }
+    }
+
     /// A random number, which tells the archive that is in its place now from any other.
     pub fn id(&self) -> Result<u64, Error> {
         Ok(Identity::of(&self.log.objects)?.number())
     }
 
+    /// When its newest file was stored.
+    pub fn last_stored(&self) -> Result<Option<Time>, Error> {
+        let files = Name::list(&self.log.objects, crate::names::FLOWS, "")?;
+        Ok(files.last().map(|it| it.stored.saturating_mul(SECOND)))
+    }
+
     /// It shares no lock with this writer.
     pub fn searcher(&self) -> Searcher {
-        Searcher::new(Log::new(self.log.objects.clone()))
+        Searcher {
+            memory_bytes: self.memory_bytes,
+            ..Searcher::new(Log::new(self.log.objects.clone()))
+        }
     }
 
     /// [`Self::save_into`] whichever archive is in its place.

@@ -24,8 +24,9 @@ use self::intake::Intake;
 
 use seine_message::timers::RETRY_AFTER;
 
-/// A commit takes about four times as much memory, and as much again may gather meanwhile.
-const FULL_BYTES: usize = 64 << 20;
+const FULL_BYTES: u64 = 64 << 20;
+/// A commit takes over ten times its records' bytes, and merges and searches need room beside it.
+const MEMORY_PARTS: u64 = 48;
 /// Shards then go to the other archivers.
 const STUCK_AFTER: Duration = ms(30_000);
 
@@ -39,8 +40,8 @@ pub trait Shelf: Send {
 
     fn stock(&self) -> Stock;
 
-    /// The median of the keepers' clocks.
-    fn hear_time(&mut self, wall: Time);
+    /// The median of the keepers' clocks, and whether several of them agree on it.
+    fn hear_time(&mut self, wall: Time, is_vouched_for: bool);
 }
 
 pub struct Lot {
@@ -58,6 +59,7 @@ pub struct ArchiverOptions {
     pub seeds: Vec<Address>,
     /// Random, and new at each start.
     pub nonce: u64,
+    pub memory_bytes: u64,
 }
 
 struct Commit {
@@ -78,6 +80,8 @@ pub struct Archiver {
     /// Of each worker node: the number of its offer, and what has come of it.
     arriving: BTreeMap<ConnectionId, (u64, Vec<u8>)>,
     intake: Intake,
+    /// So many make a commit.
+    full_bytes: usize,
     /// The cluster's, which the intake is for.
     archive: Option<u64>,
     shelf: Box<dyn Shelf>,
@@ -86,7 +90,7 @@ pub struct Archiver {
 
 impl Archiver {
     pub fn new(options: ArchiverOptions, shelf: Box<dyn Shelf>) -> Self {
-        let ArchiverOptions { name, address, place, seeds, nonce } = options;
+        let ArchiverOptions { name, address, place, seeds, nonce, memory_bytes } = options;
         Self {
             me: archive::Archiver { name, address, place, error: None },
             started: None,
@@ -95,6 +99,7 @@ impl Archiver {
             resting_until: Duration::ZERO,
             arriving: BTreeMap::new(),
             intake: Intake::default(),
+            full_bytes: FULL_BYTES.min(memory_bytes / MEMORY_PARTS) as usize,
             archive: None,
             shelf,
             commit: None,
@@ -133,12 +138,12 @@ impl Archiver {
         let index = intake.timeline.index.max(moment.index).max(view.moment().index);
         intake.timeline = view.map.history.timeline(origin, index);
         for (follows, delivery) in deliveries {
-            if intake.bytes < FULL_BYTES {
+            if intake.bytes < self.full_bytes {
                 intake.take(now.uptime, follows, delivery);
             }
         }
         let standings = shards.into_iter().map(|shard| intake.standing(shard)).collect();
-        Ok(OfferReply::Whole { standings, is_full: intake.bytes >= FULL_BYTES })
+        Ok(OfferReply::Whole { standings, is_full: intake.bytes >= self.full_bytes })
     }
 
     /// Returns when to look again.
@@ -168,7 +173,8 @@ impl Archiver {
             let usual = Tuning::default();
             let tuning = self.control.view.as_ref().map_or(&usual, |view| &view.map.shape.tuning);
             let intake = &mut self.intake;
-            let due = if intake.bytes >= FULL_BYTES { Duration::ZERO } else { intake.due(tuning) };
+            let due =
+                if intake.bytes >= self.full_bytes { Duration::ZERO } else { intake.due(tuning) };
             let Some(archive) = self.archive.filter(|_| due <= now.uptime) else { return due };
             let lot =
                 Lot { archive, timeline: intake.timeline.clone(), deliveries: intake.take_all() };
@@ -184,8 +190,12 @@ impl Archiver {
 
     fn follow(&mut self, has_stepped_back: bool) {
         let Some(view) = &self.control.view else { return };
-        view.clock.wall.into_iter().for_each(|(wall, _)| self.shelf.hear_time(wall));
-        let archive = view.map.archive.as_ref().map(|it| it.id);
+        if let Some((wall, is_agreed)) = view.clock.wall {
+            self.shelf.hear_time(wall, is_agreed && view.map.keepers.len() > 1);
+        }
+        // Until then, a clock that is behind would date files as old.
+        let knows_time = self.archive.is_some() || view.clock.wall.is_some();
+        let archive = view.map.archive.as_ref().filter(|_| knows_time).map(|it| it.id);
         if std::mem::replace(&mut self.archive, archive) != archive || has_stepped_back {
             self.intake = Intake::default();
             self.commit.iter_mut().for_each(|it| it.is_void = true);

@@ -249,6 +249,7 @@ fn rules_are_refused_before_the_map_outgrows_a_frame() {
         limit: None,
         notes_file_ends: true,
         notes_late_ends: true,
+        notes_away: true,
         witness: None,
     };
     for command in [advance(0), set(70)] {
@@ -313,6 +314,7 @@ fn a_damaged_snapshot_is_an_error_or_harmless() {
                 limit: None,
                 notes_file_ends: true,
                 notes_late_ends: true,
+                notes_away: true,
                 witness: None,
             };
             for command in [register(), rules, advance, control::Command::Target(2)] {

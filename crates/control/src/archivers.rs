@@ -24,8 +24,6 @@ struct Heard {
     at: Duration,
     /// With this archive, in this process.
     since: Duration,
-    /// It has run beside an archiver of the cluster's archive, so it is no successor.
-    is_stray: bool,
 }
 
 #[derive(Default)]
@@ -49,9 +47,8 @@ impl Archivers {
         let run = |it: &ArchiverReport| (it.started, it.stock.archive);
         let known =
             self.heard.get(&report.archiver.address).filter(|it| run(&it.report) == run(&report));
-        let (since, is_stray) = known.map_or((now, false), |it| (it.since, it.is_stray));
-        self.heard
-            .insert(report.archiver.address.clone(), Heard { report, at: now, since, is_stray });
+        let since = known.map_or(now, |it| it.since);
+        self.heard.insert(report.archiver.address.clone(), Heard { report, at: now, since });
     }
 
     fn heard(&self, now: Duration) -> impl Iterator<Item = &Heard> + Clone {
@@ -72,24 +69,28 @@ impl Archivers {
             self.off_at = now;
         }
         let own_at = self.in_use(control, now).map(|it| it.at).max();
-        for it in self.heard.values_mut() {
-            let is_other = known.as_ref().is_some_and(|known| known.id != it.report.stock.archive);
-            it.is_stray = is_on && is_other && (it.is_stray || own_at > Some(it.since));
-        }
         let mut wanted = known.clone();
-        if let Some(KnownArchive { places, .. }) = &mut wanted {
+        if let Some(KnownArchive { id, places, strays }) = &mut wanted {
+            let beside = self.heard(now).filter(|it| own_at > Some(it.since.max(self.off_at)));
+            let others = beside.map(|it| it.report.stock.archive).filter(|other| other != id);
+            strays.extend(others.take(MOST_PLACES.saturating_sub(strays.len())));
+            strays.retain(|_| is_on);
             places.retain(|_| is_on);
             let found = self.in_use(control, now).filter(|it| it.at > self.off_at);
             let room = MOST_PLACES.saturating_sub(places.len());
             places.extend(found.map(|it| it.report.archiver.place.clone()).take(room));
         }
         if known.is_none() || own_at.is_none() && now - context.since > GONE_AFTER {
-            let is_new = |place| wanted.as_ref().is_none_or(|it| !it.places.contains(place));
-            let heirs =
-                self.heard(now).filter(|it| !it.is_stray && is_new(&it.report.archiver.place));
-            if let Some(heir) = heirs.min_by_key(|it| it.report.started) {
-                wanted =
-                    Some(KnownArchive { id: heir.report.stock.archive, places: BTreeSet::new() });
+            let is_heir = |it: &&ArchiverReport| {
+                wanted.as_ref().is_none_or(|known| {
+                    !known.places.contains(&it.archiver.place)
+                        && !known.strays.contains(&it.stock.archive)
+                })
+            };
+            let heirs = self.heard(now).map(|it| &it.report).filter(is_heir);
+            if let Some(heir) = heirs.min_by_key(|it| it.started) {
+                let (places, strays) = Default::default();
+                wanted = Some(KnownArchive { id: heir.stock.archive, places, strays });
             }
         }
         if let Some(wanted) = wanted.filter(|it| known.as_ref() != Some(it)) {
@@ -199,7 +200,7 @@ pub(crate) fn problems(
             _ if stock.archive != known.id => format!(
                 "the archiver {name} gets no records, since its {place} is another archive than the cluster's{}: \
                  check its mount, and give all archivers one bucket or one shared folder; to move to this one, stop \
-                 the others, turn the history off, and start it again",
+                 the others, turn the history off and on",
                 known.places.first().map(|it| format!(" {it}")).unwrap_or_default()
             ),
             (Some(error), _) => format!("the archiver {name} cannot store records: {error}"),

@@ -269,9 +269,13 @@ impl StateMachine for Control {
                 witness,
                 notes_file_ends,
                 notes_late_ends,
+                notes_away,
             } => {
                 if notes_file_ends {
                     self.note_file_ends(&progress, notes_late_ends);
+                }
+                if notes_away {
+                    progress.iter().for_each(|(source, it)| self.follow_presence(*source, it));
                 }
                 if let Some(witness) = witness {
                     self.record_activity(&progress, *witness);

@@ -455,7 +455,6 @@ impl Control {
         let restart = limit.map_or(self.map.shape.tuning.patience(), |_| LONGEST_STALL);
         for (source, progress) in heard {
             if self.is_news(source, &progress) {
-                self.follow_presence(source, &progress);
                 self.begin_absence(source, &progress, restart);
                 self.progress.insert(source, progress);
             }

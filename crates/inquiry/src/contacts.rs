@@ -53,11 +53,13 @@ pub struct Contacts {
 impl Contacts {
     /// Its client reached the longest entries that hold its server, its name and each of its answers.
     pub fn take(&mut self, list: &List, record: &Record) {
-        // A scanner that sends from a low port is taken for the server.
-        let has_called = record.to_server.packets > 0 || is_answered(record);
+        // A scanner that sends from a low port is taken for the server, and may send answers of DNS too.
+        if record.to_server.packets == 0 && !is_answered(record) {
+            return;
+        }
         let addresses = Record::addresses(record.answers.as_bytes());
-        let server = has_called.then(|| record.ends.server.into());
-        let prefixes = addresses.chain(server).filter_map(|it| list.prefix_of(it));
+        let prefixes =
+            addresses.chain([record.ends.server.into()]).filter_map(|it| list.prefix_of(it));
         let mut entries = Vec::from_iter(prefixes.map(|prefix| {
             let is_one = prefix.prefix_len() == prefix.max_prefix_len();
             if is_one { prefix.addr().to_string() } else { prefix.to_string() }
@@ -153,6 +155,7 @@ fn a_flow_counts_once_whichever_of_its_records_are_found_and_a_probe_not_at_all(
         record(2, 310, true, Outcome::Answered, 1),
         record(2, 400, false, Outcome::Unanswered, 1),
         record(3, 300, false, Outcome::Unanswered, 0),
+        Record { answers: "0.0.0.9", ..record(4, 300, false, Outcome::Unanswered, 0) },
     ] {
         contacts.take(&list, &record);
         contacts.settle(300 * SECOND);

@@ -68,6 +68,8 @@ pub struct KnownArchive {
     pub id: u64,
     /// Where archivers have found it since the history was last off. Another archive there is a lost mount.
     pub places: BTreeSet<String>,
+    /// The archives of those that have since run beside its archivers, which are no successors.
+    pub strays: BTreeSet<u64>,
 }
 
 /// A time in which a tap showed nothing of its link: no ingress had it, or the link was down.

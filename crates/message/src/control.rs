@@ -158,6 +158,9 @@ pub enum Command {
         /// Also of files whose time has gone on for over a second after their last frame. Formats up to 7 do not.
         #[serde(default)]
         notes_late_ends: bool,
+        /// Formats up to 8 list no tap as away.
+        #[serde(default)]
+        notes_away: bool,
     },
     Pool(Change),
     Keeper(KeeperInfo),

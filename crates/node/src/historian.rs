@@ -84,8 +84,11 @@ impl Historian {
                         return Err(Error::Other(why));
                     }
                     *tries += 1;
+                    let is_first_try = *tries == 1;
                     let (archiver, inquiry) = (self.endpoint.dial_archiver(address), random());
-                    let fetched = self.fetch(archiver, inquiry, Step::Ask(question.clone()), take);
+                    // One whose storage hangs still answers.
+                    let begins_within = if is_first_try && archivers.len() > 1 { SILENT_AFTER } else { Duration::MAX };
+                    let fetched = self.fetch((archiver, inquiry), Step::Ask(question.clone()), begins_within, take);
                     let close = Request { inquiry, step: Step::Close }.encode();
                     self.endpoint.send(archiver, vec![close.into()]);
                     match fetched {
@@ -99,6 +102,9 @@ impl Historian {
                     }
                 }
             };
+            if archivers.iter().any(|it| !tried.contains_key(&it.address)) {
+                continue;
+            }
             self.client.patience.bear(watch.waited(), || why).map_err(Error::Unreachable)?;
             thread::sleep(TURN);
         }
@@ -106,9 +112,9 @@ impl Historian {
 
     fn fetch(
         &self,
-        archiver: ConnectionId,
-        inquiry: u64,
+        (archiver, inquiry): (ConnectionId, u64),
         mut step: Step,
+        mut begins_within: Duration,
         take: Taker,
     ) -> Result<(), Setback> {
         let (mut has_findings, mut watch) = (false, Stopwatch::start());
@@ -128,6 +134,11 @@ impl Historian {
             has_findings |=
                 pieces.iter().any(|it| matches!(it, Piece::Flows(_) | Piece::Contacts(_)));
             let is_idle = pieces.is_empty();
+            if !is_idle {
+                begins_within = Duration::MAX;
+            } else if watch.waited() > begins_within {
+                return Err(Setback::Passing("has yet to find the files".into()));
+            }
             let mut pieces = pieces.into_iter().map(Some).chain([None]);
             if pieces.try_for_each(|piece| take(piece, progress)).is_break() || is_last {
                 break;

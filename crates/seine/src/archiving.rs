@@ -37,23 +37,28 @@ struct Threads {
 }
 
 impl Archiving {
-    pub fn open(place: &Place, retention: Retention) -> anyhow::Result<Self> {
+    pub fn open(place: &Place, retention: Retention, memory_bytes: u64) -> anyhow::Result<Self> {
         let clock = SharedClock(Arc::new(Mutex::new(Clock::new(retention.keep))), Instant::now());
+        let open = || Archive::open(place).map(|it| it.with_memory(memory_bytes));
         let [dating, deleting, judged] = [(); 3].map(|()| clock.clone());
-        let writer = Archive::open(place)?
-            .with_clock(move || dating.read(|it, own, at| it.for_dating(own, at)));
-        let mut keeper =
-            Archive::open(place)?.with_clock(move || deleting.read(Clock::for_deleting));
+        let writer = open()?.with_clock(move || dating.read(|it, own, at| it.for_dating(own, at)));
+        let mut keeper = open()?.with_clock(move || deleting.read(Clock::for_deleting));
+        let last_stored = writer.last_stored()?;
+        clock.read(|it, _, _| it.last_stored = last_stored);
         let stock = Arc::new(Mutex::new(Stock { archive: writer.id()?, ..Stock::default() }));
         let shown = stock.clone();
         let tidy = move || {
+            // Until a cluster of this build answers, an upgrade may be called off, and the last build must read the log.
+            while judged.read(Clock::for_deleting) == 0 {
+                thread::sleep(TIDY_EVERY / 50);
+            }
             loop {
                 let tidied = keeper.tidy(retention).and_then(|it| Ok((it, keeper.id()?)));
                 let mut stock = shown.lock().expect("a panic ends the process");
                 match tidied {
                     Ok((Holdings { records, bytes, given_up, .. }, archive)) => {
                         let error = judged.read(|it, own, at| it.error(own, at)).map(|seconds| {
-                            format!("its clock is {seconds:+} s from the keepers', so files are kept longer")
+                            format!("its clock is {seconds:+} s from the keepers', so files may be kept longer")
                         });
                         *stock = Stock { archive, records, bytes, given_up, error }
                     }
@@ -103,8 +108,8 @@ impl Shelf for Threads {
         _ = self.commits.send(lot);
     }
 
-    fn hear_time(&mut self, wall: Time) {
-        self.clock.read(|it, _, uptime| it.hear(wall, uptime));
+    fn hear_time(&mut self, wall: Time, is_vouched_for: bool) {
+        self.clock.read(|it, _, uptime| it.hear(wall, is_vouched_for, uptime));
     }
 
     fn finished(&mut self, _: Now) -> Option<Result<Coverage, String>> {

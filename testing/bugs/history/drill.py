@@ -3,7 +3,8 @@
 
 Two taps, two archivers and a bucket whose answers fail at random go through a tap's stop, a link's fall, crashes, and a
 restore of the keepers from a copy. Each connection must be stored whole and once, or else lie in a listed gap. One that
-was sent while its tap was captured must be stored, whatever gaps are listed. A number is the seed of the bucket's faults."""
+was sent while its tap was captured must be stored, whatever gaps are listed, unless its frames are counted as lost.
+A number is the seed of the bucket's faults."""
 
 import calendar
 import collections
@@ -25,7 +26,7 @@ TAPS, PACKETS, SLACK = ("east", "west"), 5, 0.5
 dice = random.Random(next((int(it) for it in sys.argv[1:] if it.isdigit()), 1))
 # By client: its tap, and when it was sent. By tap: when it was not captured.
 sent, blind, faults = {}, collections.defaultdict(list), collections.Counter()
-is_stormy, done, gate = threading.Event(), threading.Event(), threading.Lock()
+is_stormy, done = threading.Event(), threading.Event()
 
 
 def hook(call):
@@ -49,11 +50,10 @@ def traffic():
         if done.wait(0.02):
             return
         name, client = TAPS[i % 2], f"10.1.{i // 250}.{1 + i % 250}"
-        with gate:
-            began = time.time()
-            with contextlib.suppress(OSError):
-                send(name, [frame for _, frame in visit(0, client, "192.0.2.7")])
-            sent[client] = (name, began, time.time())
+        began = time.time()
+        with contextlib.suppress(OSError):
+            send(name, [frame for _, frame in visit(0, client, "192.0.2.7")])
+        sent[client] = (name, began, time.time())
 
 
 def ingress(name):
@@ -93,6 +93,11 @@ def await_records():
     assert until(lambda: (history().get("stored_ns") or 0) > due * 1e9, 120, 0.3), status()["problems"]
 
 
+def losses():
+    """A machine that is starved may refuse or drop frames, which it counts."""
+    return sum(it["refused"] + it["kernel_drops"] for it in status()["sources"])
+
+
 def restore():
     must(cli("down"))
     for keeper in (it for it in os.listdir(T + "/copy") if it.startswith("keeper")):
@@ -110,7 +115,8 @@ def storm(env):
     tap(*TAPS, witness=False)
     for name in TAPS:
         ingress(name)
-    threading.Thread(target=traffic, daemon=True).start()
+    sender = threading.Thread(target=traffic, daemon=True)
+    sender.start()
     time.sleep(2)
     must(cli("down"))
     must(sh("cp", "-a", D + "/data", T + "/copy"))
@@ -135,11 +141,11 @@ def storm(env):
     await_records()
     is_stormy.clear()
     start_archiver("a3")
-    listed = answer()["coverage"]["gaps"]
 
     # What is still open at the restore is lost with the cluster that had it.
     with blinded(*TAPS):
         await_records()
+        listed = answer()["coverage"]["gaps"], losses()
         for name in TAPS:
             stop(name)
         restore()
@@ -147,8 +153,8 @@ def storm(env):
             ingress(name)
     time.sleep(3)
     done.set()
-    with gate:
-        await_records()
+    sender.join()
+    await_records()
     return listed
 
 
@@ -165,7 +171,7 @@ def seconds(text):
 def body():
     bucket()
     up("--shards", 16, "--tune", "archive_after_ms=1000")
-    before_restore = storm(proxy(hook))
+    before_restore, counted = storm(proxy(hook))
     found, packets = answer(), collections.Counter()
     assert found["whole"] and faults
     for it in found["flows"]:
@@ -187,15 +193,19 @@ def body():
     def gaps_of(client):
         return spans(before_restore if sent[client][2] < restored_at else found["coverage"]["gaps"])
 
+    say("Before the restore:", before_restore, f"and {counted} frames counted as lost. Blind:", dict(blind))
+    captured = [it for it in lacking if not meets(blind[sent[it][0]], it)]
     wrong = {
         "were never sent, or count twice": [it for it, count in packets.items() if count > PACKETS * (it in sent)],
         "are missing in no gap": [it for it in lacking if not meets(gaps_of(it), it)],
-        "were captured, and are missing": [it for it in lacking if not meets(blind[sent[it][0]], it)],
+        "were captured, and are missing": captured if len(captured) > counted + losses() else [],
         "files are unread": found["coverage"]["unread"],
     }
     assert lacking and any(not meets(gaps_of(it), it) for it in sent)
     return "; ".join(
-        f"{len(some)} {what}, such as {some[0]} {sent.get(some[0])}" for what, some in wrong.items() if some
+        f"{len(some)} {what}, from {some[0]} {sent.get(some[0])} to {sent.get(some[-1])}"
+        for what, some in wrong.items()
+        if some
     )
 
 

@@ -33,6 +33,11 @@ pub struct Archive {
 }
 
 impl Archive {
+    #[cfg(test)]
+    pub fn gaps(&self) -> impl Iterator<Item = &seine_history::Gap> {
+        self.coverage.values().flat_map(|it| &it.gaps)
+    }
+
     fn commit(&mut self, Lot { timeline, deliveries, .. }: &Lot) -> Coverage {
         let coverage = self.coverage.entry(timeline.origin).or_default();
         for delivery in deliveries {
@@ -75,7 +80,7 @@ impl Shelf for SimulatedShelf {
         })
     }
 
-    fn hear_time(&mut self, _: Time) {}
+    fn hear_time(&mut self, _: Time, _: bool) {}
 
     fn stock(&self) -> Stock {
         let given_up = self.record.lock().archive.coverage.values().map(Coverage::given_up).sum();

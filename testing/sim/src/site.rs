@@ -325,7 +325,14 @@ impl Site {
                 let (name, address, place) =
                     (env.name.to_string(), env.name.clone(), "archive".into());
                 let shelf = crate::history::SimulatedShelf::new(env.record, nonce, self.world.now);
-                let options = seine_cluster::ArchiverOptions { name, address, place, seeds, nonce };
+                let options = seine_cluster::ArchiverOptions {
+                    name,
+                    address,
+                    place,
+                    seeds,
+                    nonce,
+                    memory_bytes: u64::MAX,
+                };
                 Box::new(seine_cluster::Archiver::new(options, Box::new(shelf)))
             }
             Job::Follower => Box::new(AlertPrinter::new(env, true)),

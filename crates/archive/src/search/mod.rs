@@ -26,6 +26,8 @@ use crate::{Error, Place};
 const MOST_THREADS: usize = 16;
 /// These mostly wait.
 const BUCKET_THREADS: usize = 32;
+/// Each unpacks a whole row group, and several searches run at once.
+const MEMORY_PER_THREAD: u64 = 128 << 20;
 /// Beside a busy writer or worker, this leaves a search a tenth of a core. With less it would starve.
 const NICENESS: i32 = 10;
 /// Beyond so many, a hunt hands over those that it has, and the asker adds them up.
@@ -35,12 +37,13 @@ const PIECE_CONTACTS: usize = 2_000;
 /// Reads an archive, and never writes to it.
 #[derive(Clone)]
 pub struct Searcher {
-    log: Log,
+    pub(crate) log: Log,
+    pub(crate) memory_bytes: u64,
 }
 
 impl Searcher {
     pub(crate) fn new(log: Log) -> Self {
-        Self { log }
+        Self { log, memory_bytes: u64::MAX }
     }
 
     /// A wrong place must not pass for an empty archive.
@@ -80,6 +83,7 @@ impl Searcher {
         let scan = &Scan::new(question);
         let cores = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         let threads = if objects.is_remote() { BUCKET_THREADS } else { cores }.min(files.len());
+        let threads = (self.memory_bytes / MEMORY_PER_THREAD).max(1).min(threads as u64) as usize;
         Ok(thread::scope(|scope| {
             take(Some(Piece::Covered(covered)), progress)?;
             // Threads run ahead of `take` by a few files, and by one piece in each.

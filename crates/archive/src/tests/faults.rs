@@ -123,6 +123,13 @@ fn nor_does_a_call_that_fails_once() {
 }
 
 #[test]
+fn nor_does_one_that_wrongly_finds_nothing() {
+    let nothing =
+        |_: &Site, since| if since == 0 { Err(Error::Missing("it".into())) } else { Ok(()) };
+    at_each_step(&Site::new, 1, nothing);
+}
+
+#[test]
 fn nor_does_an_archiver_that_stands_still_while_another_takes_its_shard() {
     pauses(&Site::new, 1);
 }

@@ -41,6 +41,12 @@ fn what_is_read_again_is_stored_once_and_what_only_one_cluster_saw_is_kept() {
         site.archiver().save(lost.clone(), &old).unwrap();
         let (found, covered) = site.all();
         assert_eq!((found, covered.share()), (lines(old.iter().chain(&new)), 1.0));
+
+        let files = site.objects.list("flows", "").unwrap();
+        let bytes = Some(files[old.len()..].iter().map(|(_, bytes)| bytes).sum());
+        site.archiver().tidy(Retention { bytes, ..WEEK }).unwrap();
+        let covered = site.all().1;
+        assert!(covered.held.start > old[3].span.start, "{covered}");
     }
 }
 

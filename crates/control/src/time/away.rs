@@ -15,6 +15,7 @@ impl Control {
     pub(crate) fn follow_presence(&mut self, source: SourceId, heard: &Progress) {
         // A port that has never shown a frame is a spare.
         let info = self.map.sources.get(&source).filter(|it| it.live && heard.last.is_some());
+        let info = info.filter(|_| self.is_news(source, heard));
         let (Some(info), Some(known)) = (info, self.progress.get(&source)) else { return };
         let (tap, is_sealed) = (info.name.clone(), info.abandoned);
         let was_dark = heard.dark_batches > known.dark_batches;
@@ -99,6 +100,7 @@ mod tests {
         (it.promised, it.standing, it.last) = (second * SECOND, standing, Some(SECOND));
         (it.next_batch, it.dark_batches) =
             (it.next_batch + 1, it.dark_batches + u64::from(is_dark));
+        control.follow_presence(source, &it);
         control.advance(vec![(source, it)], 0, Some(Time::MAX));
     }
 

@@ -320,6 +320,7 @@ impl SourceTracker {
             witness,
             notes_file_ends: true,
             notes_late_ends: true,
+            notes_away: true,
         });
         (self.stepped_at, self.news_since) = (now, None);
         Duration::MAX

@@ -44,6 +44,10 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = size)]
     size: Option<u64>,
 
+    /// The most memory that it uses, such as 2GiB [default: 80% of the machine's or its cgroup's]
+    #[arg(long, value_name = "SIZE", value_parser = crate::args::memory)]
+    memory: Option<u64>,
+
     /// Where worker nodes and `seine flows` reach it [default: the host's name and port 7410, or a free port if the keepers are on loopback]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
@@ -100,8 +104,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let access = own_access(&args)?;
     let (address, listen) = addresses(&args, &access);
     let name = args.name.clone().unwrap_or(address.clone());
-    let archive =
-        Archiving::open(place, Retention { keep: keep.as_nanos() as u64, bytes: args.size })?;
+    let memory_bytes =
+        super::node::memory(args.memory, args.local.as_deref(), Role::Archiver)?.bytes;
+    let retention = Retention { keep: keep.as_nanos() as u64, bytes: args.size };
+    let archive = Archiving::open(place, retention, memory_bytes)?;
     enter(&args, &name, &address)?;
     // A wrong address must fail before the history is on.
     drop(
@@ -115,7 +121,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         turned_on.map_err(follow_upgrade)?;
     }
     let (seeds, place) = (access.seeds.clone(), place.to_string());
-    let options = ArchiverOptions { name, address: address.into(), place, seeds, nonce: random() };
+    let options = ArchiverOptions {
+        name,
+        address: address.into(),
+        place,
+        seeds,
+        nonce: random(),
+        memory_bytes,
+    };
     let (service, stop) = (Service::new(archive.searcher()), exit::stop_on_signal()?);
     let (shelf, answer) = (|wake| archive.into_shelf(wake), move |it: &[u8]| service.answer(it));
     run_archiver(&access, (options, &listen), shelf, answer, stop).map_err(follow_upgrade)?;

@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut access = args.cluster.access()?;
     access.seeds.splice(..0, args.seeds.iter().map(|seed| seed.as_str().into()));
     let credential = access.credential()?;
-    let memory = memory(&args, credential.role())?;
+    let memory = memory(args.memory, args.local.as_deref(), credential.role())?;
     crate::heap::fit_node(memory.bytes);
     match credential.role() {
         Role::Keeper => {
@@ -102,9 +102,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn memory(args: &Args, role: Role) -> anyhow::Result<MemoryLimit> {
-    let local = args.local.as_deref().map(Local::open).transpose()?.flatten();
-    Ok(match (args.memory, local) {
+pub fn memory(
+    given: Option<u64>,
+    local: Option<&std::path::Path>,
+    role: Role,
+) -> anyhow::Result<MemoryLimit> {
+    let local = local.map(Local::open).transpose()?.flatten();
+    Ok(match (given, local) {
         (Some(bytes), _) => MemoryLimit { bytes, shared: false },
         (None, Some(local)) => local.memory(role)?,
         (None, None) => seine_node::memory::default_limit(role, None),

@@ -11,6 +11,7 @@ mod disks;
 mod drains;
 mod floods;
 mod health;
+mod history;
 mod keepers;
 mod mirrors;
 mod pairs;
