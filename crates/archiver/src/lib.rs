@@ -25,8 +25,8 @@ use self::intake::Intake;
 use seine_message::timers::RETRY_AFTER;
 
 const FULL_BYTES: u64 = 64 << 20;
-/// A commit takes over ten times its records' bytes, and merges and searches need room beside it.
-const MEMORY_PARTS: u64 = 48;
+/// A commit takes some thirty times its records' bytes, and merges and searches need room beside it.
+const MEMORY_PARTS: u64 = 128;
 /// Shards then go to the other archivers.
 const STUCK_AFTER: Duration = ms(30_000);
 

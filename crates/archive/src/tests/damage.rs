@@ -207,7 +207,7 @@ fn the_sample_of_format_1_is_read_and_added_to() {
 #[test]
 fn the_archives_of_releases_open_whole_and_go_on() {
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("samples");
-    for name in ["0.7.0"] {
+    for name in ["0.7.0", "2"] {
         let site = Site::new();
         copy(&samples.join(name), site.folder.path());
         let printed = fs::read_to_string(samples.join(format!("{name}.jsonl"))).unwrap();
