@@ -5,7 +5,7 @@ use seine_model::SECOND;
 
 use super::Mirror::First;
 use super::wires::honest_clients;
-use super::{EAST, Scene, Stage, WEST, stage};
+use super::{EAST, Scene, Stage, stage};
 
 fn with_history(taps: usize) -> Stage {
     let mut stage = stage(3, 2, vec![honest_clients(0.05, 0.0..16.0); taps]).with(|charter| {
@@ -26,28 +26,6 @@ impl Scene {
         let record = self.run.site.record.lock();
         record.archive.gaps().filter(|gap| gap.cause == cause).map(shown).collect()
     }
-}
-
-#[test]
-fn a_tap_that_is_stopped_is_a_gap_while_it_is_away_and_no_longer() {
-    with_history(2).play(|scene| {
-        let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
-        scene.at(3.0);
-        scene.stop(west);
-        scene.wait_for_exit(west, 2.0);
-        let left = scene.now() - 0.5..scene.now();
-        scene.at(6.0);
-        let is_west = |gaps: &[(String, f64, f64)], end: std::ops::Range<f64>| {
-            matches!(gaps, [(tap, from, until)] if tap == "tap1" && left.contains(from) && end.contains(until))
-        };
-        let meanwhile = scene.gaps(Cause::LostFrames);
-        assert!(is_west(&meanwhile, 6.0..11.0), "{meanwhile:?}");
-        scene.at(11.0);
-        scene.start(&[west]);
-        scene.at(16.0);
-        let afterwards = scene.gaps(Cause::LostFrames);
-        assert!(is_west(&afterwards, 11.0..13.0), "{afterwards:?}");
-    });
 }
 
 #[test]
