@@ -15,7 +15,7 @@ A frame in the spool can still be refused, and the cluster can be measured while
 | Choose | The largest sets pay until the rest fits. A wide set, two kinds at once and a single flow all count. |
 | Release | The cut is the source's, and ends 5 s after the last set has paid. A successor inherits it through control. |
 
-Control's `budget.rs` and its 17 constants are gone, and so are the least grant, the grant for one host, and the division among taps. Control now only passes on the largest debt and the size of the pool.
+Control's `budget.rs` and its 17 constants are gone, and so are the least grant, the grant for one host, and the division among taps. Control now only passes on the leading debt and the size of the pool.
 
 ## Options
 | Option | Verdict |
@@ -24,8 +24,11 @@ Control's `budget.rs` and its 17 constants are gone, and so are the least grant,
 | Only what is proved: the work since a batch was sent, over the time until it was saved | Dropped on paper. It is low by the queue, which is a fifth after 4 s, and that is all the margin between 5 and 6 s. |
 | **The mean of this queue's saves, less the longest pause** | Chosen. A crash is one long pause. |
 | Cut at 6 s of debt, counting the spool | Built first. It refused the burst of `a_burst_of_new_flows_…`, which has 12 s of debt and which 0.6.0 and 0.7.0 both kept. |
-| **Cut when the journal has had 6 s, or the spool shows 15** | Chosen. What waits in the spool delays nobody once it is refused, so the decision can wait for the last moment. A burst that has ended by then stays whole. |
+| **Cut when the journal has had 5.5 s, or the spool shows 15** | Chosen. What waits in the spool delays nobody once it is refused, so the decision can wait for the last moment. A burst that has ended by then stays whole. |
 | Each source judges with no word of the others | Dropped on paper. One tap's flood slows all taps alike, so a small burst on another has as many seconds of debt. Debts are therefore compared in work. |
+| Compare the debts at each source's measured rate, with the largest | Built first. With a flood over 32 taps, one whose trial began anew had no rate, and so a huge debt, which ended the others' trials in turn. Alerts took 30 s. Debts are now compared at the rate that has fitted, and with those that make up three quarters of all. |
+| Blame any set with a third of the work | Built first. Beside a flood of alerts, the SYNs of 16,000 honest connections a second were refused too. A set that had half of its size before the trial is now left alone. |
+| Never take the rate to be under what has fitted | Built first. A flood that is dearer than its work says then fills the journal with many seconds. That floor now only decides whether the source has grown. |
 | A sample of the flood from the cut on | Built first. After a tap had been cut off for 6 s, alerts were still 4.2 s late 17 s later. The sample now waits until they are on time. |
 | Blame any set once there is a cut | Built first. It would let a lone scanner pay for the noise in its count, so a set must have a quarter of the flood's work, or half of the rate. |
 | Hold a file back however long nothing is saved | Built first. `shedding-run-with-more-hangs-on-small-disks.py` hung, since the source that held time waited for that run. A file now goes on after a second beside an idle cluster. |
@@ -50,4 +53,4 @@ The grant's figures are those of the tester and the review that found these bugs
 - A file with `--shed` cannot see what is to come, so a large flood's onset takes it up to 14 s.
 - While a flood is refused, a burst on its tap gets no patience if it is of the flood's size there. It cannot be told from a flood that moves.
 - A flood that is under a tenth too much passes for what has fitted. It is refused only once the source has lost 8 s.
-- Work is still priced by new flows and kept bytes. A flood that is dear for other reasons, such as an alert for each packet, shows little debt, and is left to the same rule.
+- Work is still priced by new flows and kept bytes. A flood that is dear for other reasons must add a tenth to its source's work, or it is left to the same rule.

@@ -117,7 +117,7 @@ impl Admission {
             progress: clock.saved.max(clock.scout.map_or(0, |it| it.passed)),
             lag: queued.max(waited.saturating_add(pressure.lag)),
             awaits_another: !is_at_work && outgoing.ledger().progress.promised > clock.horizon,
-            largest_debt: pressure.largest_debt,
+            leading_debt: pressure.leading_debt,
             able_workers: pressure.able_workers,
             is_urgent: !can_hold,
         };

@@ -39,7 +39,7 @@ pub const TRIAL_S: f64 = 4.0;
 pub const SHORTEST_TRIAL_S: f64 = 2.0;
 /// A debt that still grows after so long is a flood's, and the journal may get only so much of it. The first
 /// pair bounds the onset's delay. The others end that of a flood which is only a little too much.
-pub const LASTING_S: [(f64, f64); 3] = [(5.0, 6.0), (10.0, 3.0), (15.0, 1.5)];
+pub const LASTING_S: [(f64, f64); 3] = [(5.0, 5.5), (10.0, 3.0), (15.0, 1.5)];
 /// What is saved on time for this long has fitted. That is forgotten slowly.
 pub const FITS_OVER_S: f64 = 4.0;
 pub const FITTED_HALVES_IN_S: f64 = 120.0;

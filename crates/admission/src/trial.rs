@@ -25,8 +25,10 @@ use crate::timers::{
 
 /// Any cluster is taken to manage this much, since less is no flood.
 const LEAST_RATE: f64 = LEAST_FLOWS_PER_S * FLOW_WORK;
-/// A source with less than this share of another's debt is slowed by that one, and learns nothing of the cluster.
+/// A source with less than this share of the leading debts is slowed by those, and learns nothing of the cluster.
 const OUTWEIGHED_UNDER: f64 = 0.25;
+/// Seconds of debt that are more than the noise in the count of what waits.
+const LEAST_GROWTH_S: f64 = 0.2;
 /// Beyond so many, the older ones are joined in pairs.
 const MOST_STINTS: usize = 256;
 
@@ -57,7 +59,7 @@ pub struct Outlook {
     pub lag: Duration,
     /// The cluster has time to spare, and waits for another source.
     pub awaits_another: bool,
-    pub largest_debt: f64,
+    pub leading_debt: f64,
     pub able_workers: f64,
     /// The source can keep no more back.
     pub is_urgent: bool,
@@ -151,11 +153,15 @@ impl Trial {
         self.is_catching_up
     }
 
+    /// The work that waits beyond what has fitted. It rests on no measurement, so sources can compare it.
     pub fn debt(&self) -> f64 {
         let (debt, until) = self.cut_debt;
         let is_felt = self.progress.is_some_and(|(progress, _)| progress < until);
-        let rate = self.rate();
-        (self.debt_s(rate).peak * rate).max(if is_felt { debt } else { 0.0 })
+        (owe(0.0, self.pending(), self.floor()).peak * self.floor()).max(if is_felt {
+            debt
+        } else {
+            0.0
+        })
     }
 
     pub fn follow(&mut self, now: Duration, outlook: Outlook) {
@@ -176,7 +182,7 @@ impl Trial {
     fn note_save(&mut self, (before, took): (Time, Duration), outlook: Outlook) {
         let has_excess = self.debt_s(self.floor()).peak > ON_TIME.as_secs_f64();
         let is_queued = std::mem::take(&mut self.was_held) || outlook.lag >= ON_TIME;
-        let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.largest_debt;
+        let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.leading_debt;
         let save = Save {
             took_s: took.as_secs_f64(),
             covered_s: seconds_between(before, outlook.progress),
@@ -239,33 +245,38 @@ impl Trial {
         self.fitted.max(LEAST_RATE)
     }
 
+    /// Once it is known, it may be under what has fitted: a flood can be dearer than its work says.
     fn rate(&self) -> f64 {
-        self.floor().max(measure(self.saves.iter()).1)
+        let (measured_s, rate) = measure(self.saves.iter());
+        rate.max(if measured_s >= SHORTEST_TRIAL_S { LEAST_RATE } else { self.floor() })
     }
 
     /// While a cut lasts, the spool holds what will not be sent.
-    fn debt_s(&self, rate: f64) -> Owed {
-        let spooled = self.spooled.iter().take_while(|_| self.cut.is_none());
-        owe(self.lost_after(usize::MAX, rate), self.unsaved.iter().chain(spooled), rate)
+    fn pending(&self) -> impl Iterator<Item = &Stint> {
+        self.unsaved.iter().chain(self.spooled.iter().take_while(|_| self.cut.is_none()))
     }
 
-    /// The nearer a debt is to its limit, the better the rate must be known.
+    fn debt_s(&self, rate: f64) -> Owed {
+        owe(self.lost_after(usize::MAX, rate), self.pending(), rate)
+    }
+
     fn has_failed(&self, Outlook { is_urgent, lag, .. }: Outlook) -> bool {
         let (rate, (measured_s, _)) = (self.rate(), measure(self.saves.iter()));
-        let Owed { peak, last } = self.debt_s(rate);
-        let needed_s = match is_urgent {
-            true => ON_TIME.as_secs_f64(),
-            false => SHORTEST_TRIAL_S,
-        };
-        let is_hopeless = peak > MOST_DEBT_S && measured_s * peak >= TRIAL_S * MOST_DEBT_S;
-        let lost_s = self.lost_after(usize::MAX, rate);
-        // What still waits counts too, once a fault has made alerts that late.
-        let felt_s = owe(lost_s, self.unsaved.iter(), rate).last.max(peak.min(lag.as_secs_f64()));
+        let needed_s = if is_urgent { ON_TIME.as_secs_f64() } else { SHORTEST_TRIAL_S };
+        // Only work beyond what has fitted is blamed, since a cluster can be slow for reasons of its own.
+        let blamed_from = rate.max(self.floor());
+        let debt_s = self.debt_s(blamed_from).peak;
+        // The nearer a debt is to its limit, the better the rate must be known.
+        let is_hopeless = debt_s > MOST_DEBT_S && measured_s * debt_s >= TRIAL_S * MOST_DEBT_S;
+
+        let coming = owe(0.0, self.pending(), blamed_from);
+        let is_growing = coming.last >= coming.peak && coming.last > LEAST_GROWTH_S;
         let grown_s = seconds_between(self.began.unwrap_or(Time::MAX), self.known_until());
-        let is_lasting = last >= peak
-            && last > lost_s
-            && LASTING_S.iter().any(|&(after_s, most_s)| grown_s >= after_s && felt_s > most_s);
-        measured_s >= needed_s && (is_hopeless || is_lasting)
+        let sent_s = owe(self.lost_after(usize::MAX, rate), self.unsaved.iter(), rate).last;
+        // What still waits counts too, once a fault has made alerts that late.
+        let felt_s = sent_s.max(debt_s.min(lag.as_secs_f64()));
+        let is_lasting = |&(after_s, most_s): &(f64, f64)| grown_s >= after_s && felt_s > most_s;
+        measured_s >= needed_s && (is_hopeless || is_growing && LASTING_S.iter().any(is_lasting))
     }
 
     fn begin_cut(&mut self) {

@@ -12,7 +12,7 @@ pub struct Demand {
     /// The work of its floods in each second of packet time: what is accepted, and all of it.
     pub flood_taken: f64,
     pub flood_offered: f64,
-    /// The work that it has brought beyond what the cluster has managed.
+    /// The work of its that waits, beyond what has fitted.
     pub debt: f64,
 }
 

@@ -651,8 +651,8 @@ pub struct Pressure {
     /// A source that brings no more than this is not the cause of an overload.
     pub quiet_frames_per_s: u64,
     pub hot_shards: Vec<ShardId>,
-    /// The most that any source has. See [`crate::demand::Demand::debt`].
-    pub largest_debt: f64,
+    /// The sources with this [debt](crate::demand::Demand::debt) or more have three quarters of all.
+    pub leading_debt: f64,
     /// The pool's workers, which count half while a slow node holds the others up.
     pub able_workers: f64,
     /// Some open source has a pace of its own, so a lack of time would cost frames or delay.

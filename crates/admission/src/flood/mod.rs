@@ -156,7 +156,7 @@ impl Floodgate {
         }
         let room = Room::of(&means);
         self.find_burdens(census, &means, &room, hindsight.is_some(), now);
-        let other = self.measure(&news, now, hindsight);
+        let other = self.measure(&news, means.is_on_trial, now, hindsight);
         self.other += (other - self.other) * news.seconds / (news.seconds + OTHER_OVER_S);
         let shares = self.shares(&means, other);
         self.largest_payer = (self.watches.iter().zip(&shares))
@@ -230,6 +230,7 @@ impl Floodgate {
             let is_cut = means.cut.is_some_and(|cut| {
                 suspect.work_per_s() >= bystander_under(cut, 0.0)
                     && (is_large || are_many_unanswered && !converses(&suspect))
+                    && !self.usual.has(&suspect)
             });
             let is_blamed = lacks_time && (is_cut || is_large && means.is_late);
             // Even one flow's names can take the memory or the time, and all other pairs would pay for that.
@@ -275,7 +276,13 @@ impl Floodgate {
     }
 
     /// Gives each watch its samples, and the rest to the past. Returns the work a second that is no surge's.
-    fn measure(&mut self, news: &Excerpt, now: Time, hindsight: Option<Sifted>) -> f64 {
+    fn measure(
+        &mut self,
+        news: &Excerpt,
+        is_on_trial: bool,
+        now: Time,
+        hindsight: Option<Sifted>,
+    ) -> f64 {
         let (mut rest, mut frames) = (news.clone(), news.frames_per_s);
         let mut whole = Vec::new();
         for watch in &mut self.watches {
@@ -289,10 +296,12 @@ impl Floodgate {
         let unrationed = whole.iter().filter(|(is_surge, ..)| !is_surge);
         let samples = rest.samples.iter().chain(unrationed.flat_map(|(.., own)| own));
         let other = frames.max(0.0) + samples.map(|it| it.state_work()).sum::<f64>();
-        // What is refused must not become usual, or it would pass when it comes again.
+        // What is refused or on trial must not become usual, or it would pass when it comes again.
         let unrefused = whole.into_iter().filter(|(_, is_refused, _)| !is_refused);
         rest.samples.extend(unrefused.flat_map(|(.., own)| own));
-        self.usual.add(&rest);
+        if !is_on_trial {
+            self.usual.add(&rest);
+        }
         other
     }
 

@@ -9,7 +9,7 @@ use seine_intake::census::{Excerpt, LEAST_FLOWS_PER_S};
 use seine_model::split_mix;
 
 use super::{LEAST_BYTES_PER_S, discount, is_wide, widen};
-use crate::timers::PERIOD_S;
+use crate::timers::{FITS_OVER_S, PERIOD_S};
 
 const PERIODS: usize = 10;
 const SAMPLES_IN_PERIOD: usize = 1_024;
@@ -69,15 +69,27 @@ impl Usual {
         suspects
     }
 
+    /// Whether it had half of its present size while all was well.
+    pub fn has(&self, suspect: &Suspect) -> bool {
+        self.seconds() >= FITS_OVER_S && suspect.bytes_per_s < 2.0 * self.bytes_per_s_of(suspect)
+    }
+
     fn has_surged(&self, suspect: &Suspect) -> bool {
-        let samples = self.periods.iter().flat_map(|it| &it.samples);
-        // A few samples can share a prefix by chance, so only the end that names the set counts.
-        let named = widen(suspect.flood, |it| it.prefix_len() == 0);
-        let own = samples.filter(|(traits, ..)| named.matches(traits));
         let discount = discount(suspect);
         suspect.flows_per_s >= LEAST_FLOWS_PER_S * discount
             && suspect.packets_per_flow < PACKETS_OF_A_FLOW[usize::from(self.has_past())]
-            && suspect.bytes_per_s >= SURGE * discount * self.per_s(own.map(|it| it.1).sum())
+            && suspect.bytes_per_s >= SURGE * discount * self.bytes_per_s_of(suspect)
+    }
+
+    fn bytes_per_s_of(&self, suspect: &Suspect) -> f64 {
+        let samples = self.periods.iter().flat_map(|it| &it.samples);
+        // A few samples can share a prefix by chance, so only the end that names the set counts.
+        let named = widen(suspect.flood, |it| it.prefix_len() == 0);
+        self.per_s(samples.filter(|(traits, ..)| named.matches(traits)).map(|it| it.1).sum())
+    }
+
+    fn seconds(&self) -> f64 {
+        self.periods.iter().map(|it| it.seconds).sum()
     }
 
     fn has_past(&self) -> bool {
@@ -85,7 +97,7 @@ impl Usual {
     }
 
     fn per_s(&self, bytes: f64) -> f64 {
-        bytes / self.periods.iter().map(|it| it.seconds).sum::<f64>().max(1.0)
+        bytes / self.seconds().max(1.0)
     }
 }
 

@@ -45,6 +45,7 @@ pub(super) struct Watch {
     /// Its replies go with it, or they would start the flows instead.
     is_answered: bool,
     has_few_flows: bool,
+    is_scattered: bool,
     /// The groups that are let in, from the first on.
     kept: f64,
     /// In hindsight, those that the batch still has.
@@ -74,6 +75,7 @@ impl Watch {
             spared: Spared::Regulars,
             is_answered: ANSWERED.contains(&suspect.packets_per_flow),
             has_few_flows: suspect.flows_per_s < LEAST_FLOWS_PER_S,
+            is_scattered: suspect.is_scattered,
             kept: ALL_GROUPS,
             sifted: None,
             offered: work,
@@ -146,7 +148,11 @@ impl Watch {
 
     /// Takes its samples of so many seconds. In hindsight, `sifted` is the share of its groups that they are from.
     pub fn measure(&mut self, samples: &[Sample], seconds: f64, sifted: Option<f64>, now: Time) {
-        self.taken = Suspect::of(self.flood, samples.to_vec()).map_or(0.0, |it| it.work_per_s());
+        // What is left of a rationed set may be a few samples, which would pass for all there is.
+        self.taken = match self.is_scattered {
+            true => samples.iter().map(|it| it.packets * it.pairs + it.state_work()).sum(),
+            false => Suspect::of(self.flood, samples.to_vec()).map_or(0.0, |it| it.work_per_s()),
+        };
         let newest = self.taken + self.refused_per_s * self.work_per_packet;
         let is_onset = samples.len() >= LEAST_SAMPLES && newest > 2.0 * self.offered;
         let weight =

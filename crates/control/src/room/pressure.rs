@@ -143,7 +143,7 @@ impl PressureGauge {
         let has_straggler = scheduler.has_straggler(control);
         self.demands.forget_silent(now);
         self.pressure = Pressure {
-            largest_debt: self.demands.largest_debt(),
+            leading_debt: self.demands.leading_debt(),
             able_workers: f64::from(control.pool.workers()) / if has_straggler { 2.0 } else { 1.0 },
             lag: self.pressure.lag,
             saturated: scheduler.heard.values().any(|heard| heard.beat.busy >= SATURATED),

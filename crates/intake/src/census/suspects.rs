@@ -58,6 +58,8 @@ pub struct Suspect {
     pub packets_per_s: f64,
     pub flows_per_s: f64,
     pub packets_per_flow: f64,
+    /// It has so many pairs that each sampled one stands for others.
+    pub is_scattered: bool,
     pub example: Traits,
 }
 
@@ -91,11 +93,13 @@ impl Suspect {
         let mut pairs =
             Vec::from_iter(samples.chunk_by_mut(|a, b| a.traits.addresses == b.traits.addresses));
         pairs.sort_by(|a, b| weight(b).total_cmp(&weight(a)));
+        let is_scattered = pairs.len() >= LEAST_SAMPLES;
         pairs.into_iter().take(LONE_PAIRS).flatten().for_each(|it| it.pairs = 1.0);
         let lasting = samples.iter().map(|it| Sample { bytes: it.lasting_bytes, ..*it }.weight());
         let flow_packets = samples.iter().map(|it| f64::from(it.flow_packets)).sum::<f64>();
         Some(Self {
             flood,
+            is_scattered,
             packets_per_flow: flow_packets / samples.len() as f64,
             lasting_share: lasting.sum::<f64>().max(1.0) / weight(&samples),
             bytes_per_s: weight(&samples),
