@@ -116,6 +116,9 @@ impl Admission {
             // Nothing is saved beside a missing tap, and a scout must not wait for that.
             progress: clock.saved.max(clock.scout.map_or(0, |it| it.passed)),
             lag: queued.max(waited.saturating_add(pressure.lag)),
+            in_flight: queued,
+            commits: outgoing.commit() * COMMITS_IN_LATENCY,
+            is_saturated: pressure.saturated,
             awaits_another: !is_at_work && outgoing.ledger().progress.promised > clock.horizon,
             leading_debt: pressure.leading_debt,
             able_workers: pressure.able_workers,
@@ -171,7 +174,7 @@ impl Admission {
             follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
             quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
         };
-        if !self.is_trial_stuck && self.trial.holds_back(outgoing.commit() * COMMITS_IN_LATENCY) {
+        if !self.is_trial_stuck && self.trial.holds_back() {
             self.shedder.note_hold(now.uptime);
             return true;
         }

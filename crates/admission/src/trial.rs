@@ -57,6 +57,10 @@ pub struct Outlook {
     pub progress: Time,
     /// How long the source's oldest frame has waited.
     pub lag: Duration,
+    /// The part of that since it was sent, and the least that the keepers' commits make of it.
+    pub in_flight: Duration,
+    pub commits: Duration,
+    pub is_saturated: bool,
     /// The cluster has time to spare, and waits for another source.
     pub awaits_another: bool,
     pub leading_debt: f64,
@@ -71,6 +75,11 @@ pub struct Trial {
     spooled: VecDeque<Stint>,
     sent_until: Time,
     progress: Option<(Time, Duration)>,
+    /// The way from a send to its save with no queue: as it was seen, and with what the commits show.
+    seen_latency: Duration,
+    latency: Duration,
+    /// That is long, and explains the wait. A window would then measure only itself.
+    is_only_slow: bool,
     was_held: bool,
     has_new_batch: bool,
     /// The most work a second that has lately been saved on time, and the saves that are to show the next.
@@ -131,13 +140,17 @@ impl Trial {
         }
     }
 
-    /// Whether the next batch is to stay out of the journal. A slow `commit` needs a longer queue.
-    pub fn holds_back(&mut self, commits: Duration) -> bool {
+    /// Whether the next batch is to stay out of the journal.
+    pub fn holds_back(&mut self) -> bool {
         let rate = self.rate().max(self.cut().map_or(0.0, |it| it.capacity));
-        let holds_back =
-            owe(0.0, self.unsaved.iter(), rate).last > WINDOW_S + commits.as_secs_f64();
+        let debt_s = owe(0.0, self.unsaved.iter(), rate).last;
+        let holds_back = !self.is_only_slow && debt_s > self.window_s();
         self.was_held |= holds_back;
         holds_back
+    }
+
+    fn window_s(&self) -> f64 {
+        WINDOW_S + 2.0 * self.latency.as_secs_f64()
     }
 
     /// Whether a cut may be near.
@@ -165,7 +178,13 @@ impl Trial {
     }
 
     pub fn follow(&mut self, now: Duration, outlook: Outlook) {
-        self.able_workers = outlook.able_workers;
+        // A cut that slow keepers have had a part in must not outlast their slowness.
+        let is_slow = self.seen_latency >= ON_TIME;
+        self.able_workers = outlook.able_workers / if is_slow { 2.0 } else { 1.0 };
+        self.latency = self.seen_latency.max(outlook.commits);
+        self.is_only_slow = self.latency >= ON_TIME
+            && !outlook.is_saturated
+            && outlook.in_flight.as_secs_f64() < self.window_s();
         let (before, at) = *self.progress.get_or_insert((outlook.progress, now));
         let has_saved = outlook.progress > before;
         if has_saved {
@@ -182,6 +201,9 @@ impl Trial {
     fn note_save(&mut self, (before, took): (Time, Duration), outlook: Outlook) {
         let has_excess = self.debt_s(self.floor()).peak > ON_TIME.as_secs_f64();
         let is_queued = std::mem::take(&mut self.was_held) || outlook.lag >= ON_TIME;
+        let is_queued = is_queued && !self.is_only_slow;
+        let rise = if has_excess { Duration::ZERO } else { took.min(A_WHILE) / 4 };
+        self.seen_latency = outlook.in_flight.min(self.seen_latency + rise);
         let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.leading_debt;
         let save = Save {
             took_s: took.as_secs_f64(),

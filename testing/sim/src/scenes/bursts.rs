@@ -1,8 +1,10 @@
 //! Bursts that a half-busy cluster can work off within five seconds, which are late and lose nothing.
 
+use std::time::Duration;
+
 use super::floods::{Forgery, ON_ONE_HOST, PROBE, flood, half_busy, honest};
 use super::wires::QUIET;
-use super::{EAST, Scene};
+use super::{EAST, Scene, stage};
 
 /// Frames a second and seconds. The workers take 2,200 a second, and the honest traffic has 1,050.
 const SIZES: [(u32, f64); 4] = [(2_400, 4.0), (5_000, 2.0), (10_000, 1.0), (48_000, 0.2)];
@@ -47,4 +49,18 @@ fn nor_does_one_that_begins_as_a_worker_node_crashes() {
 #[test]
 fn nor_does_one_amid_which_that_happens() {
     assert_loses_nothing(ON_ONE_HOST, 4, crash_a_worker_node_at(7.5));
+}
+
+/// A send is saved seconds later, however little it has, so a window would open too slowly.
+#[test]
+fn slow_disks_cost_a_new_load_that_fits_no_frame() {
+    stage(3, 2, [[honest(0.0..30.0), flood(ON_ONE_HOST, 8_000, 8.0..30.0)].concat()]).play(
+        |scene| {
+            scene.writer(EAST);
+            for id in scene.keepers() {
+                scene.run.site.hardware(id).state().sync_time = Duration::from_millis(300);
+            }
+            scene.assert_is_whole_within(20.0);
+        },
+    );
 }
