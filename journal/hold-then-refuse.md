@@ -32,7 +32,8 @@ Control's `budget.rs` and its 17 constants are gone, and so are the least grant,
 | A sample of the flood from the cut on | Built first. After a tap had been cut off for 6 s, alerts were still 4.2 s late 17 s later. The sample now waits until they are on time. |
 | Blame any set once there is a cut | Built first. It would let a lone scanner pay for the noise in its count, so a set must have a quarter of the flood's work, or half of the rate. |
 | Hold a file back however long nothing is saved | Built first. `shedding-run-with-more-hangs-on-small-disks.py` hung, since the source that held time waited for that run. A file now goes on after a second beside an idle cluster. |
-| Raise the rate of a cut by the short waits that follow it | Dropped on paper. A flood on one shard would seem to fit, and have a new onset every 15 s. Only a larger pool raises it. |
+| Raise the rate of a cut by the short waits that follow it | Dropped on paper. A flood on one shard would seem to fit, and have a new onset every 15 s. |
+| Let only a larger pool raise it | Built first. [A cut then outlasted its cause](bugs/cut-outlasts-its-cause.md). The sample now grows while the cluster has time to spare. |
 
 ## Figures
 Single runs on four cores of a machine at a load of 70 to 700, so they show the kind of change. The new build has the optimised development profile, and the old one is the release of a2156509.

@@ -211,7 +211,7 @@ impl Admission {
             lacks_disk: pressure.state_outgrows_disks,
             can_wait: false,
             cut: self.trial.cut(),
-            has_backlog: self.trial.is_catching_up(),
+            sample_gain: self.trial.sample_gain(),
             is_on_trial: self.trial.is_under_way(),
             is_late: self.has_outwaited_disks && pressure.state_outgrows_disks
                 || !will_catch_up && self.shedder.is_late_for(time),

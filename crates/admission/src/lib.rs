@@ -4,6 +4,7 @@ pub mod admission;
 mod backlog;
 pub mod flood;
 mod permit;
+mod probe;
 pub mod ration;
 pub mod shedding;
 pub mod timers;

@@ -43,6 +43,9 @@ pub const LASTING_S: [(f64, f64); 3] = [(5.0, 5.5), (10.0, 3.0), (15.0, 1.5)];
 /// What is saved on time for this long has fitted. That is forgotten slowly.
 pub const FITS_OVER_S: f64 = 4.0;
 pub const FITTED_HALVES_IN_S: f64 = 120.0;
+/// A refused flood's sample grows at this pace. Once that has been too much, it rests ever longer.
+pub const PROBE_DOUBLES_IN: Duration = ms(1_500);
+pub const PROBE_RESTS: Range<Duration> = ms(30_000)..ms(240_000);
 
 // Waits of a source.
 /// Saves come in bursts, so nothing shorter shows a trend, and nothing shorter is a wait.

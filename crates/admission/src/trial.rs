@@ -8,7 +8,7 @@
 //!    refused once it is too large for any burst, or goes on growing ([`LASTING_S`]). The cluster first has some
 //!    seconds to show a higher rate.
 //! 3. **Release.** The cut is the source's, so a flood that moves gets no new patience. It ends once no set has
-//!    had to pay for a while.
+//!    had to pay for a while, be it that the flood has ended or that a [`Probe`] has let all of it in.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +18,7 @@ use seine_intake::census::LEAST_FLOWS_PER_S;
 use seine_model::Time;
 
 use crate::message::demand::{Cut, FLOW_WORK};
+use crate::probe::Probe;
 use crate::timers::{
     A_WHILE, CALM_FOR, FITS_OVER_S, FITTED_HALVES_IN_S, LASTING_S, MEASURED_OVER, MOST_DEBT_S,
     ON_TIME, SHORTEST_TRIAL_S, TRIAL_S, WINDOW_S, seconds_between,
@@ -95,8 +96,7 @@ pub struct Trial {
     paid_until: Time,
     /// The debt at the last cut, which slows the cluster until what was sent by then is saved.
     cut_debt: (f64, Time),
-    /// Alerts have not been on time since that cut.
-    is_catching_up: bool,
+    probe: Probe,
     able_workers: f64,
 }
 
@@ -162,8 +162,8 @@ impl Trial {
         self.progress.map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
-    pub fn is_catching_up(&self) -> bool {
-        self.is_catching_up
+    pub fn sample_gain(&self) -> f64 {
+        self.probe.gain
     }
 
     /// The work that waits beyond what has fitted. It rests on no measurement, so sources can compare it.
@@ -211,7 +211,9 @@ impl Trial {
             work: take_before(&mut self.unsaved, outlook.progress),
             is_telling: took <= MEASURED_OVER && !outlook.awaits_another,
         };
-        self.is_catching_up &= outlook.lag >= A_WHILE;
+        if self.cut.is_some() {
+            self.probe.follow(took, outlook.lag, outlook.is_saturated);
+        }
         self.note_fit(save, outlook.lag < ON_TIME);
         if before < self.cut_debt.1 {
             return;
@@ -313,7 +315,7 @@ impl Trial {
         });
         tracing::info!(cut = ?self.cut, debt = self.cut_debt.0, "the cluster cannot manage this source");
         self.paid_until = self.known_until();
-        self.is_catching_up = true;
+        self.probe = Probe::default();
         self.saves.clear();
         (self.began, self.lost_s) = (None, 0.0);
     }

@@ -70,8 +70,8 @@ pub struct Means {
     /// The packet time whose frames are accepted, and have yet to take their room.
     pub unapplied: Time,
     pub cut: Option<Cut>,
-    /// The cluster has yet to catch up, so no sample is let in.
-    pub has_backlog: bool,
+    /// The sample of the sets that pay, as a multiple of the least one.
+    pub sample_gain: f64,
     /// A cut may be near.
     pub is_on_trial: bool,
     /// Other frames than a flood's are about to be refused.
@@ -160,7 +160,9 @@ impl Floodgate {
         self.other += (other - self.other) * news.seconds / (news.seconds + OTHER_OVER_S);
         let shares = self.shares(&means, other);
         self.largest_payer = (self.watches.iter().zip(&shares))
-            .filter_map(|(watch, share)| share.map(|_| watch.offered))
+            .filter_map(|(watch, share)| {
+                share.filter(|it| *it < watch.offered).map(|_| watch.offered)
+            })
             .reduce(f64::max);
         for (watch, share) in self.watches.iter_mut().zip(shares) {
             // Conversations must be known before their set is refused.
@@ -328,8 +330,8 @@ impl Floodgate {
             rest -= if pays { it.offered } else { 0.0 };
             pays
         });
-        let sample =
-            if cut.is_repeated || means.has_backlog { 0.0 } else { cut.capacity * SAMPLE_SHARE };
+        let gain = means.sample_gain - if cut.is_repeated { 1.0 } else { 0.0 };
+        let sample = cut.capacity * SAMPLE_SHARE * gain.max(0.0);
         for (at, watch) in &surges {
             tracing::debug!(watch.offered, self.other, fitting, means.is_late, ?watch.example, "a set pays");
             shares[*at] = Some(watch.sample_of(sample / surges.len() as f64));

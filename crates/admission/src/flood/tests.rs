@@ -14,7 +14,7 @@ const SHORT: Means = Means {
     lacks_disk: false,
     unapplied: 0,
     cut: None,
-    has_backlog: false,
+    sample_gain: 0.0,
     is_on_trial: false,
     is_late: false,
     can_wait: false,

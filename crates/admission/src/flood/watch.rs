@@ -185,6 +185,8 @@ impl Watch {
         seconds: f64,
         now: Time,
     ) {
+        // A sample grows at the pace of its probe.
+        let is_sampled = share.is_some() && self.lack.is_none();
         let share = share.unwrap_or(f64::INFINITY);
         let whole = self.sifted.unwrap_or(ALL_GROUPS);
         let wanted = match self.is_surge {
@@ -202,7 +204,7 @@ impl Watch {
         if wanted < self.kept * LEAST_CUT {
             (self.kept, self.cut_at) = (wanted.floor(), now);
         } else if wanted * LEAST_CUT > self.kept || wanted == ALL_GROUPS {
-            let given_back = ALL_GROUPS * seconds / GIVEN_BACK_IN_S;
+            let given_back = ALL_GROUPS * if is_sampled { 1.0 } else { seconds / GIVEN_BACK_IN_S };
             let is_calm = now.saturating_sub(self.cut_at) >= CALM_FOR;
             self.kept = wanted.min(self.kept + if is_calm { given_back } else { 0.0 });
         }

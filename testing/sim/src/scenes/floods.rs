@@ -344,6 +344,26 @@ fn nor_does_it_hide_the_scans_that_come_from_its_victims() {
 }
 
 #[test]
+fn a_load_that_was_too_much_for_starved_workers_is_taken_whole_once_they_are_well() {
+    costing::<100>([[honest(0.0..50.0), flood(ON_ONE_HOST, 4_000, 6.0..50.0)].concat()]).play(
+        |scene| {
+            scene.writer(EAST);
+            for (second, slowdown) in [(6.0, 9), (16.0, 0)] {
+                scene.at(second);
+                for id in scene.worker_nodes() {
+                    *scene.run.site.slowdowns[&id].lock() = slowdown;
+                }
+            }
+            let [soon, later] = [42.0, 49.0].map(|second| {
+                scene.at(second);
+                scene.run.status().packets.refused
+            });
+            assert!(soon > 0 && later == soon, "{soon}, then {later}");
+        },
+    );
+}
+
+#[test]
 fn a_scanner_of_50_000_a_second_that_fits_loses_no_probe() {
     costing::<10>([[honest(0.0..8.0), flood(PROBE, 50_000, 4.0..6.0)].concat()]).play(|scene| {
         scene.writer(EAST);
