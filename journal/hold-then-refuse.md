@@ -29,6 +29,7 @@ Control's `budget.rs` and its 17 constants are gone, and so are the least grant,
 | Compare the debts at each source's measured rate, with the largest | Built first. With a flood over 32 taps, one whose trial began anew had no rate, and so a huge debt, which ended the others' trials in turn. Alerts took 30 s. Debts are now compared at the rate that has fitted, and with those that make up three quarters of all. |
 | Blame any set with a third of the work | Built first. Beside a flood of alerts, the SYNs of 16,000 honest connections a second were refused too. A set that had half of its size before the trial is now left alone. |
 | Never take the rate to be under what has fitted | Built first. A flood that is dearer than its work says then fills the journal with many seconds. That floor now only decides whether the source has grown. |
+| Let a large set pay at 8 s, whoever has caused them | Built first. `quiet-tap-sheds-on-time.py` lost a quiet tap's scanners in one run of four. A source that others have outweighed is now exempt until the backlog has gone. That cause was deduced, and not traced. |
 | A sample of the flood from the cut on | Built first. After a tap had been cut off for 6 s, alerts were still 4.2 s late 17 s later. The sample now waits until they are on time. |
 | Blame any set once there is a cut | Built first. It would let a lone scanner pay for the noise in its count, so a set must have a quarter of the flood's work, or half of the rate. |
 | Hold a file back however long nothing is saved | Built first. `shedding-run-with-more-hangs-on-small-disks.py` hung, since the source that held time waited for that run. A file now goes on after a second beside an idle cluster. |

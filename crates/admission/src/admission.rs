@@ -202,7 +202,8 @@ impl Admission {
     /// As for frames of this time that leave a spool.
     pub fn means(&self, view: &View, time: Time) -> Means {
         let pressure = &view.clock.pressure;
-        let will_catch_up = pressure.has_straggler && !self.shedder.is_overloaded();
+        let will_catch_up =
+            (pressure.has_straggler || self.trial.is_bystander()) && !self.shedder.is_overloaded();
         Means {
             room_bytes: pressure.room_bytes_per_source,
             spare_bytes: pressure.spare_bytes.unwrap_or(u64::MAX),

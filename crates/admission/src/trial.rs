@@ -97,6 +97,7 @@ pub struct Trial {
     /// The debt at the last cut, which slows the cluster until what was sent by then is saved.
     cut_debt: (f64, Time),
     probe: Probe,
+    is_bystander: bool,
     able_workers: f64,
 }
 
@@ -162,6 +163,11 @@ impl Trial {
         self.progress.map_or(Duration::ZERO, |(_, at)| now - at)
     }
 
+    /// Whether other sources have caused the present backlog.
+    pub fn is_bystander(&self) -> bool {
+        self.is_bystander
+    }
+
     pub fn sample_gain(&self) -> f64 {
         self.probe.gain
     }
@@ -205,6 +211,7 @@ impl Trial {
         let rise = if has_excess { Duration::ZERO } else { took.min(A_WHILE) / 4 };
         self.seen_latency = outlook.in_flight.min(self.seen_latency + rise);
         let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.leading_debt;
+        self.is_bystander = (self.is_bystander || is_outweighed) && outlook.lag >= ON_TIME;
         let save = Save {
             took_s: took.as_secs_f64(),
             covered_s: seconds_between(before, outlook.progress),
