@@ -4,7 +4,24 @@ Tap b must be whole again 15 to 20 s after the flood. `control`: no flood."""
 
 import time
 
-from lib.limits_rig import CONTROL, SYN, arg, at, follow, in_memory, main, play, say, status, stream, taps, until, up_on, watch, web
+from lib.limits_rig import (
+    CONTROL,
+    SYN,
+    arg,
+    at,
+    follow,
+    in_memory,
+    main,
+    play,
+    say,
+    status,
+    stream,
+    taps,
+    until,
+    up_on,
+    watch,
+    web,
+)
 
 
 def body():

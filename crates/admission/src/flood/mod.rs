@@ -229,7 +229,11 @@ impl Floodgate {
             let too_large = (room.too_large / suspect.lasting_share).max(LEAST_BYTES_PER_S);
             let blamed_share = if is_wide { NEARLY_ALL_WORK } else { MUCH_WORK };
             let is_large = suspect.work_per_s() >= work * blamed_share;
+            let are_conversations = converses(&suspect) && suspect.flows_per_s >= LEAST_FLOWS_PER_S;
             let is_cut = means.cut.is_some_and(|cut| {
+                // Beside a flood that is refused, honest connections are much of what is left.
+                let is_large =
+                    is_large && !(are_conversations && cut.heaviest > 0.0 && !cut.is_repeated);
                 suspect.work_per_s() >= bystander_under(cut, 0.0)
                     && (is_large || are_many_unanswered && !converses(&suspect))
                     && !self.usual.has(&suspect)
