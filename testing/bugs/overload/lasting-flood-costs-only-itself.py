@@ -1,10 +1,38 @@
 #!/usr/bin/env python3
-"""Forged SYNs come for 45 s, beside honest traffic and two new scanners a second. The cluster has one core. Every scanner must
-be named, no honest set refused, and alerts come within 8 s at the flood's onset, and within 2 s from 30 s after it.
-With `moving` the flood has a new victim every 3 s.
-With `alerts` it is small, but each SYN raises an alert. `taps=N` spreads it. The control has no flood. Needs 4 cores and 10 GiB."""
+"""Forged SYNs come for 45 s, beside honest traffic and two new scanners a second. The cluster has one core. No honest set may be
+refused. Every scanner must be named, within 8 s at the flood's onset, and within 2 s from 30 s after it.
+With `moving` the flood has a new victim every 3 s. With `alerts` it is small, but each SYN raises an alert. `taps=N` spreads it.
+The control has no flood. Needs 4 cores and 10 GiB."""
 
-from lib.limits_rig import *
+import sys
+import time
+
+from lib.limits_rig import (
+    CONTROL,
+    SYN,
+    T,
+    arg,
+    caught_up,
+    floods,
+    follow,
+    in_memory,
+    main,
+    play,
+    say,
+    scanners,
+    scanners_named,
+    seen,
+    sent,
+    stamp,
+    status,
+    statuses,
+    stream,
+    taps,
+    until,
+    up_on,
+    watch,
+    web,
+)
 
 RULES = "use builtin\nrule each { on flow_started { if server_port == 4444 { alert client } } }\n"
 ONSET, END = 12, 57

@@ -8,8 +8,28 @@ import os
 import time
 
 from lib.limits_rig import (
-    CONTROL, LIB, T, arg, at, follow, in_memory, main, must, play, say, scanners, seen, sh, stamp, status, taps, until, up, watch, web,
-)  # fmt: skip
+    CONTROL,
+    LIB,
+    T,
+    arg,
+    at,
+    follow,
+    in_memory,
+    main,
+    must,
+    play,
+    say,
+    scanners,
+    seen,
+    sh,
+    stamp,
+    status,
+    taps,
+    until,
+    up,
+    watch,
+    web,
+)
 
 
 def body():
