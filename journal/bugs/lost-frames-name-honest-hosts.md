@@ -12,7 +12,7 @@
 | A stream that was asked for once, by `flood_source` | That request, long after the blind spot | A stream whose contact was credited stays agreed until it pauses. |
 | A hub, by `tunnel_sweep`. Only read, and then shown by the new test. | `tunnel_probed` | It is withheld. |
 
-**The first version excused too much,** as a tester showed with drops of 0.3%. They hid a guesser of whom only the server's side shows, and any look-up without recursion. The least drop now explains a refusal only after a whole handshake, and a host of ours is doubted only if it has answered DNS.
+**The first version excused too much,** as a tester showed with drops of 0.3%. They hid a guesser of whom only the server's side shows, and any look-up without recursion. The least drop now explains a refusal only after a whole handshake, and a host of ours is doubted only if it has answered DNS. That guesser still went unnamed in 3 runs of 20. The likely cause is that drops excuse an eighth of all pairs, by a lot that lasts.
 
 **Cost.** An amplifier or a flood of names is not named while its other direction may be lost. A UDP flood that begins in a blind spot is named only after a pause of 10 s, where 0.7.0 named it 5 s after the spot. No packet tells it from a stream that was asked for. A resolver's own look-up is named 1 s later, and not within 30 s of a loss.
 

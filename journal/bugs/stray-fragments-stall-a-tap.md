@@ -14,6 +14,8 @@ Tunnels that have completed a datagram during the flood are spared that. This st
 
 Each figure is one run on a machine with a load of 100 to 400, and `detect`'s include the worker's reassembly. The hash was dropped: its profile was flat, since each fragment was still copied, saved in a batch and deleted in the next.
 
+Of 20 more runs, two at a time on four cores that other tests used too, 17 held. In the other three the ring overflowed while the ingress had under half a core, so the script is still listed as open.
+
 **Cost.** In such a flood, a tunnel's datagram that looks like the flood's is not put together for most of each second, until that tunnel has completed one. Its first fragment is still read.
 
 **Left.** Admission's census does not count this work. Fragments of a few senders with scattered IDs push each other out as leftovers, which the bound does not count: 6.8 s in `detect`, against 9.0 s.
