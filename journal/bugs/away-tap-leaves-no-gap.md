@@ -7,4 +7,4 @@
 
 **Cost.** A tap that is stopped for good is a gap until it is sealed. A quiet link is a gap while its ingress is stopped, even if it showed no frame.
 
-**Test.** `history/away-tap-leaves-no-gap.py`, also with `link`; `history/drill.py`; `scenes/history.rs`; `a_tap_is_away_while_…` in control.
+**Test.** `history/away-tap-leaves-no-gap.py`, also with `link`; `history/drill.py`; `a_tap_is_away_while_…` in control.
