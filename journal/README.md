@@ -2,7 +2,7 @@
 Each file is one decision: the problem, every option that was tried with its numbers, and the choice. Figures are those of the commit that the file
 names. [Performance](../docs/performance.md) has today's. A file whose design was replaced says so in its first line.
 
-[Each release's single changes](single-changes.md) are listed in one file. [The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix. [A table](known-bugs-of-6cdc6deb.md) has the later ones, and their limits were [read again](limits-read-again.md).
+[Each release's single changes](single-changes.md) are listed in one file. [The bugs of 0.4.0](bugs/README.md) have a folder of their own, with a file for each fix. [A table](known-bugs-of-6cdc6deb.md) has the later ones, and their limits were [read again](limits-read-again.md). [The bugs of 0.7.0](bugs-of-0.7.0.md) have a list too.
 
 ## Measuring
 - [The baseline](baseline.md)
@@ -235,3 +235,12 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Checking the promises after runners, new tables and the grant](promise-check-of-runners.md)
 - [Checking the promises after the flow history](promise-check-of-the-history.md)
 - [Checking the promises of 0.7.0](promise-check-0.7.0.md)
+
+## Designs that ended bugs of 0.7.0
+- [A drain is a lease](a-drain-is-a-lease.md)
+- [A switch needs a quorum](a-switch-needs-a-quorum.md)
+- [Every event names its silence](every-event-names-its-silence.md)
+- [Hold first, and refuse only what the cluster has been seen not to manage](hold-then-refuse.md)
+- [Flows have one way to a byte, and an oracle that has them all](one-way-to-a-byte.md)
+- [An archive knows its cluster's timelines, and the cluster its archive](the-archives-timelines.md)
+- [What lies with a ring](what-lies-with-a-ring.md)
