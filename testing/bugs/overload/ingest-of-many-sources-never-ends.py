@@ -17,7 +17,7 @@ def body():
         one = pcap(T + "/one.pcap", [(1_799_000_000 + 2 * turn, udp("10.0.0.1", "10.0.0.2", 5000, 5001))])
         sources = [word for n in range(100 if CONTROL else 4000) for word in ("-r", f"c{turn}-{n}={one}")]
         ingest = spawn("ingest", S, "ingest", "--dir", D, *sources, "--wait")
-        if not until(lambda: ingest.poll() is not None, end - time.time(), 0.1):
+        if not until(lambda: ingest.poll() is not None, end - time.time(), 0.1):  # noqa: B023
             said = verdict()[:200]
             ingest.kill()
             ingest.wait()
