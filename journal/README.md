@@ -230,6 +230,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Eleven seeds that failed](eleven-failed-seeds.md)
 - [Checking the promises after the redesigns of format 8](promise-check-of-format-8.md)
 - [Checks that changed after 0.6.0](changed-checks-after-0.6.0.md)
+- [Checks that changed after 0.7.0](changed-checks-after-0.7.0.md)
 - [What became of the known bugs of 0.6.0](rows-of-0.6.0.md)
 - [The last losses in upgrades](last-losses-in-upgrades.md)
 - [Checking the promises after runners, new tables and the grant](promise-check-of-runners.md)
