@@ -94,8 +94,8 @@ def await_records():
 
 
 def losses():
-    """A machine that is starved may refuse or drop frames, which it counts."""
-    return sum(it["refused"] + it["kernel_drops"] for it in status()["sources"])
+    """By tap. A machine that is starved may refuse or drop frames, which it counts."""
+    return collections.Counter({it["name"]: it["refused"] + it["kernel_drops"] for it in status()["sources"]})
 
 
 def restore():
@@ -195,10 +195,12 @@ def body():
 
     say("Before the restore:", before_restore, f"and {counted} frames counted as lost. Blind:", dict(blind))
     captured = [it for it in lacking if not meets(blind[sent[it][0]], it)]
+    # Each that is missing takes at least one of its own tap's counted frames.
+    unexplained = collections.Counter(sent[it][0] for it in captured) - (counted + losses())
     wrong = {
         "were never sent, or count twice": [it for it, count in packets.items() if count > PACKETS * (it in sent)],
         "are missing in no gap": [it for it in lacking if not meets(gaps_of(it), it)],
-        "were captured, and are missing": captured if len(captured) > counted + losses() else [],
+        "were captured, and are missing": [it for it in captured if sent[it][0] in unexplained],
         "files are unread": found["coverage"]["unread"],
     }
     assert lacking and any(not meets(gaps_of(it), it) for it in sent)
