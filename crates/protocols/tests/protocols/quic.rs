@@ -153,18 +153,26 @@ fn each_initial_and_each_flow_has_a_bounded_price() {
     }
     assert_eq!(shipped(&readers, &Initial::new(1).acknowledgement()).1, 9);
 
-    let text = vec![b'a'; 16_000];
-    let mut flood = Vec::from_iter((0..600).map(|_| {
-        let (len, from) = (rng.usize(1..200), rng.usize(1..10_000));
-        let runs = (0..1100 / (len + 5)).map(|nth| from + nth * (len + 1));
-        let frames = runs.flat_map(|start| crypto_frame(&text, start..start + len));
-        Initial::new(rng.u64(..8)).datagram(&Vec::from_iter(frames))
-    }));
     let longest = hello(&"a".repeat(255), [0; 2], rng).0;
-    flood.push(sealed(&longest, std::slice::from_ref(&(0..longest.len())), rng));
-    let is_brief_or_whole = |it: &Vec<u8>| !(272..it.len()).contains(&shipped(&readers, it).1);
-    assert!(flood.iter().all(is_brief_or_whole));
-    assert!((1000..66_000).contains(&read(&readers, &flood).1));
+    let longest = sealed(&longest, std::slice::from_ref(&(0..longest.len())), rng);
+    assert_eq!(shipped(&readers, &longest).1, 271);
+
+    // Any of this text may be part of a name. An excerpt has room for 200 bytes of it, but not for 1,100.
+    let text = vec![b'a'; 16_000];
+    for (room, wholes, most_held) in [(205, 0, 2400), (1100, 600, 10_000)] {
+        let flood = Vec::from_iter((0..600).map(|_| {
+            let (len, from) = (rng.usize(1..200), rng.usize(1..10_000));
+            let runs = (0..room / (len + 6)).map(|nth| from + nth * (len + 1));
+            let frames = runs.flat_map(|start| crypto_frame(&text, start..start + len));
+            Initial::new(rng.u64(..8)).datagram(&Vec::from_iter(frames))
+        }));
+        let sizes = flood.iter().map(|it| (shipped(&readers, it).1, it.len()));
+        let long = Vec::from_iter(sizes.filter(|(size, _)| *size > 271));
+        assert_eq!(long.len(), wholes);
+        assert!(long.iter().all(|(size, whole)| size == whole));
+        let held = read(&readers, &flood).1;
+        assert!((1000..most_held).contains(&held), "{held}");
+    }
 }
 
 #[test]
