@@ -8,7 +8,7 @@ The verdicts are model-labelled: a language model that wrote none of these chang
 |---|---|---|---|---|
 | `no_alert_waits_for_a_flood_on_one_host` and seven `nor_for_…` | On three seeds, alerts within 1 s and over half of the flood refused | `known_issue_alerts_wait_at_the_onset_of::*`, with the same load and limits, expected to fail | **Laxer** | The panic comes before the check of the refused share, and ends the run at the first seed that is late. So nothing shows that they fail on the 1 s alone. New scenes have the same floods for 34 s, but ask for a quarter refused, and 8 s. |
 | `the_backlog_of_a_tap_that_was_cut_off_costs_only_its_flood` | Passed | `known_issue_a_tap_that_is_cut_off_…`, with the same limits, expected to fail | **Laxer** | It panics 29 s after the onset. The later seconds, the 14 s and the check that only the flood is refused no longer run. No sibling has a cut. |
-| `each_initial_and_each_flow_has_a_bounded_price` | The most shipped of a datagram is 271 bytes, and a flow holds under 2,400 | At most 271 or the whole datagram, and under 66,000 | **Laxer** | The old bounds hid names, and 66,000 is what four hellos of 16 KiB need. But shipping the whole flood would pass, and the longest name's 271 bytes are no longer pinned. |
+| `each_initial_and_each_flow_has_a_bounded_price` | The most shipped of a datagram is 271 bytes, and a flow holds under 2,400 | At most 271 or the whole datagram, and under 66,000 | **Laxer** | The old bounds hid names, and 66,000 is what four hellos of 16 KiB need. But shipping the whole flood would pass, and the longest name's 271 bytes are no longer pinned. Mended since, and not judged again: it pins the 271, that all 600 of that flood go whole and leave under 10,000, and that none of 600 with less text does. |
 | Ten tests of control's budget, and that of `fair_share` | A model of the grant against slow keepers | Deleted with their code | **Laxer** | New scenes cover bursts, stalls and many taps, but with the workers as the limit. None has a flood against busy keepers, or the burst of 150,000 flows. |
 | `history/drill.py`, which is new itself | Each captured connection is stored | Unless at least as many frames are counted as refused or dropped | **Laxer** | A counted loss is no fault of the history, but the count is tied to no tap or time, so it can excuse another loss. The connection must still lie in a gap. With no count it is as before. |
 | `flooded_through` | The flood's taken work is within the grant | Under 1,000 a second | Laxer but sound | There is no grant. The limits on accepted frames and on delay are unchanged. |

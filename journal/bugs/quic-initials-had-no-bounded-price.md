@@ -12,4 +12,7 @@ The first build had no limit on frames, in the belief that the allocations were 
 
 **Cost.** Such a datagram takes its full size in the journal, where it took 271 bytes.
 
+**Still open.** The script held in 3 of 13 runs, at loads of 58 to 225. The cost has moved more than it has gone. In two runs of a release build, with 230 frames, 67% and 77% of all frames were refused as `overload`; one showed `shard_slow`, and the other missed 14 of 40 scanners. With 20 frames, which are shipped as excerpts, none was refused and all were named.
+No run showed `flood_refused`. The likely reason, not confirmed: the flood is one flow, so one shard opens all of it, and the census samples only packets that start state, so the refusals also fall on others. Next: a limit on the whole Initials that one flow may ship.
+
 **Tests.** The script, and `each_initial_and_each_flow_has_a_bounded_price`.
