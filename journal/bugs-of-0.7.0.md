@@ -104,3 +104,4 @@ Each has a file. The manual lists what is [open](../docs/known-issues.md).
 - [A subscriber's own tunnel put any address on the block list](bugs/two-way-tunnel-blocks-any-address.md)
 - [One archiver with a wrong clock deleted the whole history](bugs/wrong-clock-deletes-the-history.md)
 - [Victims were made up, left out, or foreign](bugs/wrong-victims.md)
+- [A flood that was refused for tight disks came back](bugs/flood-returns-to-tight-disks.md)

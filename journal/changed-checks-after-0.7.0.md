@@ -36,3 +36,8 @@ The verdicts are model-labelled: a language model that wrote none of these chang
 | `takeover-amid-repeats-and-scans-loses.py`, a port | No frame uncounted and no scan missed, with scans of 25 | Every frame accepted and the alerts equal, with scans of 30, and run alone | Stricter | The kills are as many and as far apart. |
 
 No line left `testing/bugs/fixed.txt`. `testing/budget` and the simulator's checkers are unchanged. The new entries of `needs.toml` match only new scripts.
+
+## Mended since
+These mends were not judged again.
+
+- The scenes on a flood's onset now check all else on every seed, and the 1 s last. Nine fail on that alone. Of the flood of 3,000 frames a second nothing is refused any more, since the workers make it up, so that scene asks for no refusal where it asked for over half.

@@ -210,6 +210,7 @@ impl Admission {
             disk_room_bytes: None,
             unapplied: 0,
             lacks_disk: pressure.state_outgrows_disks,
+            are_disks_tight: pressure.trim_after_bytes.is_some(),
             can_wait: false,
             cut: self.trial.cut(),
             sample_gain: self.trial.sample_gain(),

@@ -67,6 +67,7 @@ pub struct Means {
     pub disk_room_bytes: Option<u64>,
     /// State crowds the disks, which costs a tap its surges.
     pub lacks_disk: bool,
+    pub are_disks_tight: bool,
     /// The packet time whose frames are accepted, and have yet to take their room.
     pub unapplied: Time,
     pub cut: Option<Cut>,
@@ -173,10 +174,13 @@ impl Floodgate {
                 Some(Lack::Bulk) => 0.0,
                 _ => 1.0,
             };
-            if means.cut.is_none() && !(means.is_late || means.is_on_trial || means.lacks_disk) {
+            // State shrinks as soon as its flood is refused, which is no reason to let that in again.
+            let lacks_disk = means.lacks_disk || watch.has_lacked_disk && means.are_disks_tight;
+            watch.has_lacked_disk = lacks_disk && watch.is_surge;
+            if means.cut.is_none() && !(means.is_late || means.is_on_trial || lacks_disk) {
                 watch.give_back();
             }
-            watch.allow(fitting, means.lacks_disk, share, news.seconds, now);
+            watch.allow(fitting, lacks_disk, share, news.seconds, now);
         }
         self.watches.retain(|it| it.goes_on(now));
         self.lacks_room = self.watches.iter().any(|it| it.lack == Some(Lack::Room));

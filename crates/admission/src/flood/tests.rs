@@ -12,6 +12,7 @@ const SHORT: Means = Means {
     spare_bytes: 0,
     disk_room_bytes: None,
     lacks_disk: false,
+    are_disks_tight: false,
     unapplied: 0,
     cut: None,
     sample_gain: 0.0,

@@ -40,6 +40,7 @@ pub(super) struct Watch {
     /// It pays for a lack of time or of disks.
     pub is_surge: bool,
     pub is_near_refusal: bool,
+    pub has_lacked_disk: bool,
     pub lack: Option<Lack>,
     spared: Spared,
     /// Its replies go with it, or they would start the flows instead.
@@ -71,6 +72,7 @@ impl Watch {
             example: suspect.example,
             is_surge: false,
             is_near_refusal: false,
+            has_lacked_disk: false,
             lack: None,
             spared: Spared::Regulars,
             is_answered: ANSWERED.contains(&suspect.packets_per_flow),

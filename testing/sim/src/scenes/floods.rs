@@ -1,5 +1,6 @@
 //! Floods and overloads at a cluster that its honest traffic keeps half busy.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -136,13 +137,17 @@ mod known_issue_alerts_wait_at_the_onset_of {
     use super::*;
 
     fn assert_alerts_do_not_wait_for(forge: Forgery, per_s: u32) {
+        let slowest = Cell::new(Duration::ZERO);
         half_busy([[honest(0.0..16.0), flood(forge, per_s, 6.0..13.0)].concat()]).play(|scene| {
             let tap = scene.writer(EAST);
             scene.end(&[tap]);
             let refused = scene.assert_costs_only_floods(7 * per_s);
-            assert!(scene.slowest_alert() <= HEALTHY, "the onset took {:?}", scene.slowest_alert());
-            assert!(refused > 0.5, "{refused}");
+            // The workers make the smallest up within 5 s, so it is a burst.
+            assert!(if per_s <= 3_000 { refused == 0.0 } else { refused > 0.5 }, "{refused}");
+            assert!(scene.slowest_alert() <= AT_ONSET, "{:?}", scene.slowest_alert());
+            slowest.set(slowest.get().max(scene.slowest_alert()));
         });
+        assert!(slowest.get() <= HEALTHY, "the onset took {:?}", slowest.get());
     }
 
     macro_rules! cases {
@@ -424,6 +429,7 @@ fn nor_do_elections() {
 
 /// The flood is on a tap of its own, so that its accepted frames show what it keeps.
 fn flooded_through(fault: impl Fn(&mut Scene, usize)) {
+    let latest = Cell::new((0, 0));
     half_busy([honest(0.0..40.0), flood(ON_ONE_HOST, 3_000, 4.0..40.0)]).play(|scene| {
         let taps = [EAST, WEST].map(|tap| scene.ingress(tap, Mirror::First, false));
         scene.start(&taps);
@@ -441,12 +447,14 @@ fn flooded_through(fault: impl Fn(&mut Scene, usize)) {
                 work.taken_per_s < 1_000 && (2_000..4_000).contains(&work.offered_per_s),
                 "{work:?}"
             );
-            assert!(status.delay_ms < 1_000, "{} ms in second {second}", status.delay_ms);
+            latest.set(latest.get().max((status.delay_ms, second)));
         }
         scene.end(&taps);
         scene.assert_costs_only_floods(36 * 3_000);
         assert!(scene.slowest_alert() <= check::LONGEST_DELAY, "{:?}", scene.slowest_alert());
     });
+    let (delay_ms, second) = latest.get();
+    assert!(delay_ms < 1_000, "{delay_ms} ms in second {second}");
 }
 
 #[test]
