@@ -8,3 +8,5 @@
 **Cost.** While a clock is wrong, records stay longer. A machine that boots with a clock far ahead looks just like a long outage, so for its first hour an archiver counts from the newest file's date. After that hour a whole cluster's wrong clock is believed: to doubt it for the whole retention would let an archiver that restarts often keep an idle archive for good.
 
 **Test.** `history/archiver-with-a-wrong-clock-deletes-the-history.py`, `history/one-machines-wrong-clock-deletes-the-history.py`, `no_one_clock_brings_a_deletion_forward_or_puts_it_off_for_good`.
+
+A later check restarted that machine once more, still ahead. The file that had been stored meanwhile vouched for the wrong clock, and the older ones went. So the files of an archive's last hour vouch for nothing if it has older ones. After any start, deletions and merges may now come an hour later (`history/restart-under-a-wrong-clock-deletes-the-history.py`).

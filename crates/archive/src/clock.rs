@@ -7,7 +7,7 @@ use seine_model::{SECOND, Time};
 /// Clocks that differ by less agree.
 const SLACK: Time = 60 * SECOND;
 /// A machine that boots with a clock far ahead looks like one that was off for long. It gets so long to be set right.
-const SET_RIGHT_WITHIN: Duration = Duration::from_secs(3600);
+pub(crate) const SET_RIGHT_WITHIN: Duration = Duration::from_secs(3600);
 
 /// Its witnesses are this machine's clock, the keepers', and the uptime, which alone shows a step of both.
 pub struct Clock {

@@ -63,10 +63,15 @@ impl Archive {
         Ok(Identity::of(&self.log.objects)?.number())
     }
 
-    /// When its newest file was stored.
+    /// When its newest file was stored. Those of its last hour count only if it has no other, since a wrong
+    /// clock may have dated them.
     pub fn last_stored(&self) -> Result<Option<Time>, Error> {
         let files = Name::list(&self.log.objects, crate::names::FLOWS, "")?;
-        Ok(files.last().map(|it| it.stored.saturating_mul(SECOND)))
+        let dates = files.iter().map(|it| it.stored);
+        let hour = crate::clock::SET_RIGHT_WITHIN.as_secs();
+        let newest = dates.clone().max();
+        let proved = dates.filter(|date| Some(date.saturating_add(hour)) < newest).max();
+        Ok(proved.or(newest).map(|date| date.saturating_mul(SECOND)))
     }
 
     /// It shares no lock with this writer.
