@@ -460,11 +460,12 @@ impl Spool {
             || self.write_error.is_some() && self.memory_bytes.min(bytes) >= UNWRITTEN_BYTES / parts
     }
 
-    /// The accepted frames that would outlive this process, and those that would not.
-    pub fn frames_on_disk_and_in_memory(&self) -> [u64; 2] {
+    /// The accepted frames after this time that would outlive this process, and those that would not.
+    pub fn frames_on_disk_and_in_memory(&self, settled: Time) -> [u64; 2] {
         let mut frames = [0; 2];
         for Run { capture, entries } in &self.runs {
-            for Entry { place, outline, .. } in entries {
+            let is_owed = |it: &&Entry| !it.outline.is_calibrated || it.outline.until > settled;
+            for Entry { place, outline, .. } in entries.iter().filter(is_owed) {
                 let is_exposed = *capture == self.own && matches!(place, Place::Memory(_));
                 frames[usize::from(is_exposed)] += outline.accepted;
             }

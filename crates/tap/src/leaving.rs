@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use seine_model::SECOND;
+use seine_model::{SECOND, Time};
 
 use super::TapIngress;
 use crate::actor::Now;
 use crate::message::ledger::Standing;
 use crate::message::streams::Word;
-use crate::message::tap::CaptureId;
+use crate::message::tap::{CaptureId, OVERLAP};
 use crate::message::tuning::ms;
 use crate::timers::{JOURNAL_ANSWERS_WITHIN, STOP_PATIENCE, SUCCESSOR_PATIENCE};
 use crate::timing;
@@ -253,6 +253,11 @@ impl TapIngress {
         true
     }
 
+    /// Its own times cannot be compared with the mark until it knows the cluster's.
+    pub(super) fn surely_settled(&self) -> Time {
+        if self.clock.is_calibrated() { self.stream.settled() } else { 0 }
+    }
+
     /// Leaves on the disk just what a later ingress must send.
     pub(super) fn finish(&mut self, now: Now) {
         let has_left = self.has_left();
@@ -261,11 +266,15 @@ impl TapIngress {
             let chunks = recorder.finish(&self.clock, now.uptime);
             chunks.into_iter().for_each(|chunk| self.spool.push(chunk));
         }
-        let settled = if self.clock.is_calibrated() { self.stream.settled() } else { 0 };
-        self.spool.discard(|_, chunk| has_left || chunk.is_calibrated && chunk.until <= settled);
+        let settled = self.surely_settled();
+        // The next ingress finds another stream's mark only by the frames before it.
+        let needs_seam = self.last_turn().is_some_and(|turn| turn.stream != self.id)
+            && self.spool.oldest_after(settled).is_some();
+        let kept_from = settled.saturating_sub(if needs_seam { OVERLAP } else { 0 });
+        self.spool.discard(|_, chunk| has_left || chunk.is_calibrated && chunk.until <= kept_from);
         self.note_boot();
         self.spool.write_all(now.uptime);
-        let [_, lost] = self.spool.frames_on_disk_and_in_memory();
+        let [_, lost] = self.spool.frames_on_disk_and_in_memory(settled);
         if lost > 0 {
             let (source, why) = (&self.options.source, self.spool.write_error.as_deref());
             let message = format!(

@@ -135,7 +135,7 @@ impl SourceIngress for TapIngress {
 
     fn left_in_spool(&self) -> u64 {
         let successor_has_them = self.spool.has_sibling;
-        let [on_disk, _] = self.spool.frames_on_disk_and_in_memory();
+        let [on_disk, _] = self.spool.frames_on_disk_and_in_memory(self.surely_settled());
         if successor_has_them { 0 } else { on_disk }
     }
 
