@@ -486,7 +486,10 @@ impl Ledger {
             u64::from(batch.tap.as_ref().is_some_and(|it| it.mark.link_down));
         self.note_run(&batch);
         let file = &mut self.file;
-        let doubted = file.take_back_doubt();
+        // An empty file gives them no new verdict.
+        let is_judged = batch.file != file.mark || !batch.refusals.is_empty();
+        let doubted =
+            if is_judged || file.frames_in_doubt() == 1 { file.take_back_doubt() } else { 0 };
         let is_borne_out = doubted > 0 && batch.file.frames == file.mark.frames + doubted;
         // Up to format 8 a single frame stayed in the source's count, and old batches must keep their effect.
         if doubted > 1 {
