@@ -105,3 +105,4 @@ Each has a file. The manual lists what is [open](../docs/known-issues.md).
 - [One archiver with a wrong clock deleted the whole history](bugs/wrong-clock-deletes-the-history.md)
 - [Victims were made up, left out, or foreign](bugs/wrong-victims.md)
 - [A flood that was refused for tight disks came back](bugs/flood-returns-to-tight-disks.md)
+- [A quiet tap was cut for another's backlog](bugs/quiet-tap-is-cut-for-anothers-backlog.md)

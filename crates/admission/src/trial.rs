@@ -97,6 +97,8 @@ pub struct Trial {
     /// The debt at the last cut, which slows the cluster until what was sent by then is saved.
     cut_debt: (f64, Time),
     probe: Probe,
+    /// The most that the leading sources have owed in the present backlog.
+    leading_debt: f64,
     is_bystander: bool,
     able_workers: f64,
 }
@@ -210,7 +212,10 @@ impl Trial {
         let is_queued = is_queued && !self.is_only_slow;
         let rise = if has_excess { Duration::ZERO } else { took.min(A_WHILE) / 4 };
         self.seen_latency = outlook.in_flight.min(self.seen_latency + rise);
-        let is_outweighed = self.debt() < OUTWEIGHED_UNDER * outlook.leading_debt;
+        // The backlog that a debt has caused outlasts that debt.
+        let lasting = if outlook.lag >= ON_TIME { self.leading_debt } else { 0.0 };
+        self.leading_debt = outlook.leading_debt.max(lasting);
+        let is_outweighed = self.debt() < OUTWEIGHED_UNDER * self.leading_debt;
         self.is_bystander = (self.is_bystander || is_outweighed) && outlook.lag >= ON_TIME;
         let save = Save {
             took_s: took.as_secs_f64(),
