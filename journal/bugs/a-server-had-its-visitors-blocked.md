@@ -9,6 +9,7 @@
 
 A tester of that fix found two faults, both in Telnet, to which any line is a password. Off its ports its client is not read, so a guesser there was no longer blocked (`verdicts/telnet-guesser-*`). And on port 2323 a browser's requests passed for typed passwords (`verdicts/web-page-*`).
 Its verdict is now proved if the client has answered the server and no other protocol knows its bytes.
+That let a guesser escape by typing `USER root` first (`a_guesser_at_telnets_own_port_is_proved_…`). So on port 23, which browsers refuse, other protocols do not count, as in 0.7.0. On other ports that guesser is named and not blocked.
 
 **Not fixed.** A server can still pass a client of an unread protocol off as one of Telnet.
 

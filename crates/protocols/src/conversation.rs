@@ -166,7 +166,9 @@ impl Conversation {
         }
         let (port, mut outcome) = (self.server_port, Outcome::Read);
         let is_blind = self.progress.iter().any(|it| it.is_blind());
+        // No browser goes to port 23, so a guesser there gains nothing by typing another protocol's command.
         let has_rivals = self.readers.len() > 1
+            && port != 23
             && self.readers.iter().any(|it| {
                 it.left[1] > 0
                     && it.reader.service() != Service::Telnet

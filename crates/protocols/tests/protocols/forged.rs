@@ -73,3 +73,17 @@ fn without_one_each_request_gets_one_verdict_that_is_marked() {
     assert_eq!(failures(6379, &tries), [true]);
     assert_eq!(failures(6379, &[&HANDSHAKE[..], &tries].concat()), [false, true]);
 }
+
+#[test]
+fn a_guesser_at_telnets_own_port_is_proved_though_it_types_another_protocols_command() {
+    for first in [&b"USER root\r\n"[..], b"GET / HTTP/1.1\r\n"] {
+        let mut segments = Vec::from(HANDSHAKE);
+        segments.push((false, ACK, b"\xff\xfd\x18\xff\xfd\x20"));
+        for user in [first, b"root\r\n"] {
+            let lines = [b"login: ", user, b"Password: ", b"x\r\n", b"Login incorrect\r\n"];
+            segments.extend(lines.iter().enumerate().map(|(nth, &it)| (nth % 2 == 1, ACK, it)));
+        }
+        assert_eq!(failures(23, &segments), [false; 2]);
+        assert_eq!(failures(2323, &segments), [true; 2]);
+    }
+}
