@@ -8,9 +8,11 @@ import time
 from pathlib import Path
 
 from breakdown import breakdown
+from flows import count_records
 from judge import TIERS, judge
+from machines import found, prepare, run_part, start, tap_flags
 from plan import Day
-from record import Operator, gauge, watch
+from record import Operator, watch
 from rehearse import rehearse
 
 # A rehearsal's cluster has this long to form.
@@ -18,7 +20,7 @@ FORMING_SECONDS = 20
 
 
 def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--program", default="seine")
     parser.add_argument("--start", type=int, help="when the first frame is due, in Unix seconds")
     parser.add_argument("--seconds", type=int, default=1200)
@@ -32,32 +34,56 @@ def arguments() -> argparse.Namespace:
     verbs = parser.add_subparsers(dest="verb", required=True)
     verbs.add_parser("rehearse", help="run and judge all of it on this machine")
     verbs.add_parser("spec", help="print the trace's spec")
-    watching = verbs.add_parser("watch", help="record the alerts and the status, and grow the cluster")
-    watching.add_argument("dir", type=Path, help="the operator's folder")
-    gauging = verbs.add_parser("gauge", help="record what one process uses")
-    gauging.add_argument("tier", choices=TIERS)
-    gauging.add_argument("name")
-    gauging.add_argument("pid", type=int)
-    gauging.add_argument("data", type=Path, nargs="?", help="a keeper's data folder")
+
+    def on_cluster(verb: str, help: str) -> argparse.ArgumentParser:
+        added = verbs.add_parser(verb, help=help, allow_abbrev=False)
+        added.add_argument("dir", type=Path, help="the operator's folder")
+        return added
+
+    on_cluster("prepare", "make the operator's folder").add_argument("keepers", nargs="+", metavar="NAME=HOST:PORT")
+    part = on_cluster("part", "run one process of the cluster, and record what it uses")
+    part.add_argument("tier", choices=TIERS)
+    part.add_argument("name")
+    part.add_argument("--tap", type=int, action="append", default=[], help="one of an ingress's taps")
+    part.add_argument("--slow", action="store_true", help="be one of the slow machines")
+    on_cluster("found", "found the cluster, and load the feed")
+    on_cluster("watch", "record the alerts and the status, and grow the cluster")
+    on_cluster("count", "count the history's records").add_argument("archive", type=Path, help="the archive's folder")
     verbs.add_parser("judge", help="judge a record")
     verbs.add_parser("breakdown", help="say where a record's time went")
-    args = parser.parse_args()
-    if args.start is None and args.verb in ["spec", "watch", "judge", "breakdown"]:
+    args, rest = parser.parse_known_args()
+    args.seine_flags = rest
+    if args.seine_flags and args.verb != "part":
+        parser.error(f"unknown arguments: {' '.join(args.seine_flags)}")
+    if args.start is None and args.verb not in ["rehearse", "prepare", "found"]:
         parser.error(f"{args.verb} needs --start")
     return args
 
 
+def act(args: argparse.Namespace, day: Day, operator: Operator) -> None:
+    match args.verb:
+        case "prepare":
+            prepare(operator, day, args.keepers)
+        case "part":
+            taps = tap_flags(day, args.record, args.name, args.tap) if args.tap else []
+            run_part(start(operator, args.record, args.tier, args.name, *taps, *args.seine_flags), day, args.slow)
+        case "found":
+            found(operator, day, args.record)
+        case "watch":
+            watch(operator, day, args.record)
+        case "count":
+            count_records(operator, day, args.archive, args.record)
+
+
 def main() -> None:
     args = arguments()
-    start = args.start or int(time.time()) + FORMING_SECONDS
-    day = Day(start, args.seconds, args.size, args.taps, args.seed, args.scan, args.flood)
+    first_frame = args.start or int(time.time()) + FORMING_SECONDS
+    day = Day(first_frame, args.seconds, args.size, args.taps, args.seed, args.scan, args.flood)
     if args.verb == "spec":
         return print(day.spec)
     args.record.mkdir(parents=True, exist_ok=True)
-    if args.verb == "watch":
-        return watch(Operator(args.program, args.dir), day, args.record)
-    if args.verb == "gauge":
-        return gauge(args.pid, args.data, args.tier, args.name, args.record)
+    if "dir" in args:
+        return act(args, day, Operator(args.program, args.dir))
     if args.verb == "breakdown":
         return breakdown(day, args.record)
     if args.verb == "rehearse":

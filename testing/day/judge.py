@@ -10,7 +10,9 @@ from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
-from plan import FLOOD, FLOOD_VICTIM, LAST_QUARTER, Day, Json, entries
+from flows import check_records, check_records_by_reference
+from machines import write_feed
+from plan import FLOOD, FLOOD_VICTIM, LAST_QUARTER, NETWORKS, SLOW, SLOW_SECONDS, Day, Json, entries
 
 # From an alert's timestamp, which is up to a second after its packet.
 HEALTHY_DELAY = 1
@@ -18,7 +20,7 @@ RECOVERY_DELAY = 14
 # A live tap corrects its stamps by its clock's error.
 TIME_TOLERANCE = 0.1
 MOST_GROWTH = 0.05
-TIERS = ["ingress", "keeper", "worker"]
+TIERS = ["ingress", "keeper", "worker", "archiver"]
 
 
 @dataclass(frozen=True)
@@ -28,6 +30,7 @@ class Alert:
     rule: str
     subject: str
     window: str
+    ends: tuple[str, str]
     is_provisional: bool
     is_withdrawn: bool
 
@@ -37,7 +40,8 @@ class Alert:
         fields = eve["alert"]["metadata"]
         rule, subject, window = (fields[name][0] for name in ["rule", "subject", "window"])
         time = datetime.fromisoformat(eve["timestamp"]).timestamp()
-        return Alert(float(printed), time, rule, subject, window, "provisional" in fields, "withdrawn" in fields)
+        ends = eve.get("src_ip", ""), eve.get("dest_ip", "")
+        return Alert(float(printed), time, rule, subject, window, ends, "provisional" in fields, "withdrawn" in fields)
 
     @property
     def key(self) -> tuple[str, str, str]:
@@ -61,6 +65,7 @@ def phases(day: Day, record: Path) -> list[Phase]:
 
     return [
         *noted("faults.jsonl", RECOVERY_DELAY),
+        Phase("slow machines", day.at(SLOW), day.at(SLOW) + SLOW_SECONDS + RECOVERY_DELAY, RECOVERY_DELAY),
         Phase("opening", day.start, day.start + RECOVERY_DELAY, HEALTHY_DELAY),
         *reversed(noted("growth.jsonl", HEALTHY_DELAY)),
         Phase("flood", day.at(FLOOD[0]), day.at(FLOOD[1]), HEALTHY_DELAY),
@@ -101,8 +106,10 @@ def check_delays(day: Day, record: Path, alerts: list[Alert]) -> Iterator[str]:
 def check_attacks(program: str, day: Day, record: Path, saved: list[Alert]) -> Iterator[str]:
     subprocess.run([program, "gen", day.spec, "--planted", record / "planted.json"], check=True)
     times: dict[tuple[str, str], list[float]] = defaultdict(list)
+    feed = set(day.feed)
     for alert in saved:
-        times[alert.rule, alert.subject].append(alert.time)
+        if alert.rule != "listed_contact" or feed.isdisjoint(alert.ends):
+            times[alert.rule, alert.subject].append(alert.time)
     wrong: dict[str, list[object]] = defaultdict(list)
     for plant in json.loads((record / "planted.json").read_text())["planted"]:
         expect, found = plant["expect"], times.pop((plant["rule"], plant["subject"]), [])
@@ -119,8 +126,11 @@ def check_attacks(program: str, day: Day, record: Path, saved: list[Alert]) -> I
     yield from (f"{len(cases)} {what}, such as {cases[0]}" for what, cases in wrong.items() if cases)
 
 
-def check_reference(program: str, day: Day, saved: list[Alert]) -> Iterator[str]:
-    lines = subprocess.check_output([program, "detect", "-r", f"gen:{day.spec}"], text=True).splitlines()
+def check_reference(program: str, day: Day, record: Path, saved: list[Alert]) -> Iterator[str]:
+    settings = ["--network", NETWORKS, "--list", f"threats={write_feed(day, record)}"]
+    detect = [program, "detect", "-r", f"gen:{day.spec}", *settings]
+    yield from check_records_by_reference(detect, record)
+    lines = subprocess.check_output(detect, text=True).splitlines()
     wanted = {(alert.key, alert.time) for alert in (Alert.of("0", line) for line in lines)}
     print(f"the reference has {len(wanted)} alerts, and the cluster {len(saved)}")
     if different := wanted ^ {(alert.key, alert.time) for alert in saved}:
@@ -183,9 +193,10 @@ def judge(program: str, day: Day, record: Path, with_reference: bool) -> bool:
         *check_steps(day, record),
         *check_frames(day, record),
         *check_attacks(program, day, record, saved),
+        *check_records(record),
         *check_delays(day, record, alerts),
         *check_use(day, record),
-        *(check_reference(program, day, saved) if with_reference else []),
+        *(check_reference(program, day, record, saved) if with_reference else []),
     ]
     print(*(f"FAILED: {fault}" for fault in faults), f"The day {'did not hold' if faults else 'held'}.", sep="\n")
     return not faults

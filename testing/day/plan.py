@@ -1,6 +1,7 @@
 """The day's traffic, and when each thing happens."""
 
 import json
+import random
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,10 +16,14 @@ CUT = 0.5
 FREEZE = 0.62
 POWER_LOSS = 0.7
 LAST_QUARTER = 0.75
+SLOW = 0.8
 
 CUT_SECONDS = 30
 DOWN_SECONDS = 15
+SLOW_SECONDS = 30
 FLOOD_VICTIM = "198.51.100.30/32"
+NETWORKS = "ours=160.0.0.0/16,3fff:c::/32,100.64.0.0/10,2001:db8::/32,172.16.0.0/16,3fff:1::/32"
+FEED_ENTRIES = 100_000
 
 
 @dataclass(frozen=True)
@@ -47,6 +52,12 @@ class Day:
             f"rate={self.scaled(62e6)},flows={self.scaled(40e6)},scan={scan},"
             f"flood={flood},flood_from={flood_from},flood_until={flood_until}"
         )
+
+    @property
+    def feed(self) -> list[str]:
+        """Half addresses and half domains. The trace reaches a few of the addresses by chance."""
+        draw, half = random.Random(self.seed).randbytes, range(FEED_ENTRIES // 2)
+        return ["245.{}.{}.{}".format(*draw(3)) for _ in half] + [f"{draw(6).hex()}.listed.example" for _ in half]
 
 
 def sleep_until(moment: float) -> None:

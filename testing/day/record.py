@@ -24,6 +24,9 @@ class Operator:
     def command(self, verb: str, *more: object) -> list[str]:
         return [self.program, verb, *map(str, more), "--dir", str(self.access)]
 
+    def run(self, verb: str, *more: object) -> None:
+        subprocess.run(self.command(verb, *more), check=True, stdout=subprocess.DEVNULL)
+
     def status(self) -> Json:
         """Empty if the cluster does not answer."""
         done = subprocess.run(self.command("status", "--json"), capture_output=True)
@@ -37,7 +40,7 @@ def grow(operator: Operator, day: Day, record: Path) -> None:
     status = operator.status()
     for verb, *more in [("scale", 2 * status["workers"]), ("reshape", "--partitions", 2 * status["partitions"])]:
         began = time.time()
-        subprocess.run(operator.command(verb, *more), check=True, capture_output=True)
+        operator.run(verb, *more)
         append(record / "growth.jsonl", {"name": verb, "from": began, "until": time.time()})
 
 

@@ -3,15 +3,16 @@
 import shutil
 import signal
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from flows import count_records
+from machines import found, prepare, slow_down, start, tap_flags
 from plan import CUT, CUT_SECONDS, DOWN_SECONDS, FREEZE, POWER_LOSS, Day, append, sleep_until
-from record import Operator, gauge, watch
+from record import Operator, watch
 
 KEEPERS = 4
 WORKER_NODES = 4
@@ -34,38 +35,36 @@ class Stage:
     def __init__(self, program: str, day: Day, record: Path) -> None:
         self.program, self.day, self.record = program, day, record
         self.folder = record / "cluster"
+        self.archive = self.folder / "flows"
         self.operator = Operator(program, self.folder)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def start(self, tier: str, name: str, *flags: object, data: Path | None = None, group: int | None = None) -> None:
-        access = Operator(self.program, self.folder / "access" / (name if tier == "keeper" else tier))
-        command = access.command("ingest" if tier == "ingress" else "node", *flags)
-        with (self.record / f"{name}.log").open("a") as log:
-            process = self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, group=group)
-        threading.Thread(target=gauge, args=(process.pid, data, tier, name, self.record), daemon=True).start()
+    def start(self, tier: str, name: str, *flags: object, group: int | None = None) -> None:
+        self.processes[name] = start(self.operator, self.record, tier, name, *flags, group=group)
 
     def start_keeper(self, name: str) -> None:
-        data = self.folder / "data" / name
-        self.start("keeper", name, "--data", data, "--http", "127.0.0.1:0", data=data)
+        self.start("keeper", name, "--data", self.folder / "data" / name, "--http", "127.0.0.1:0")
 
     def start_all(self) -> None:
-        workers = self.day.scaled(60)
-        keepers = [f"--keeper=k{nth}=127.0.0.1:{7400 + nth}" for nth in range(KEEPERS)]
-        subprocess.run(self.operator.command("init", *keepers, "--workers", workers), check=True, stdout=sys.stderr)
+        prepare(self.operator, self.day, [f"k{nth}=127.0.0.1:{7400 + nth}" for nth in range(KEEPERS)])
         for nth in range(KEEPERS):
             self.start_keeper(f"k{nth}")
-        subprocess.run(self.operator.command("keepers", "found"), check=True, stdout=sys.stderr)
+        found(self.operator, self.day, self.record)
+        self.start("archiver", "a1", "--to", self.archive, "--keep", "7d")
         # The doubled pool fits with one node lost.
-        each = -(-2 * workers // (WORKER_NODES - 1))
+        each = -(-2 * self.day.scaled(60) // (WORKER_NODES - 1))
         for name in (f"w{nth}" for nth in range(WORKER_NODES)):
             self.start("worker", name, "--name", name, "--workers", each, "--http", "127.0.0.1:0")
         for nth in range(INGRESSES):
-            taps = [f"--interface=gen:{self.day.spec},tap={tap}" for tap in range(self.day.taps)]
+            taps = list(range(self.day.taps))
             # The first, which is cut off, has a sixteenth of the taps.
             few = max(1, self.day.taps // 16)
             own, group = (taps[few:][nth - 1 :: INGRESSES - 1], None) if nth else (taps[:few], CUT_GROUP)
-            receipt, spool = self.record / f"receipt-{nth}.json", self.folder / "spool" / str(nth)
-            self.start("ingress", f"i{nth}", *own, "--spool-dir", spool, "--receipt", receipt, group=group)
+            flags = tap_flags(self.day, self.record, f"i{nth}", own)
+            self.start("ingress", f"i{nth}", *flags, "--spool-dir", self.folder / "spool" / str(nth), group=group)
+
+    def busiest_worker_node(self) -> subprocess.Popen[bytes]:
+        return self.processes[max(self.operator.status()["worker_nodes"], key=lambda it: len(it["shards"]))["name"]]
 
     @contextmanager
     def fault(self, name: str, share: float) -> Iterator[None]:
@@ -80,10 +79,10 @@ class Stage:
             time.sleep(CUT_SECONDS)
             nft("flush chain inet cut in")
         with self.fault("freeze", FREEZE):
-            name = max(self.operator.status()["worker_nodes"], key=lambda node: len(node["shards"]))["name"]
-            self.processes[name].send_signal(signal.SIGSTOP)
+            frozen = self.busiest_worker_node()
+            frozen.send_signal(signal.SIGSTOP)
             time.sleep(DOWN_SECONDS)
-            self.processes[name].send_signal(signal.SIGCONT)
+            frozen.send_signal(signal.SIGCONT)
         with self.fault("power loss", POWER_LOSS):
             name = next(group["leader"] for group in self.operator.status()["groups"] if group["name"] == "control")
             # It goes silent first, as such a machine does. Its unsynced writes survive.
@@ -92,6 +91,7 @@ class Stage:
             self.processes[name].kill()
             self.processes[name].wait()
             self.start_keeper(name)
+        slow_down(self.day, [self.processes["i1"].pid, self.busiest_worker_node().pid])
 
 
 def rehearse(program: str, day: Day, record: Path) -> None:
@@ -108,6 +108,7 @@ def rehearse(program: str, day: Day, record: Path) -> None:
             ingress.terminate()
         for ingress in ingresses:
             ingress.wait(60)
+        count_records(stage.operator, day, stage.archive, record)
     finally:
         for process in stage.processes.values():
             process.kill()
