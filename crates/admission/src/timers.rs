@@ -16,6 +16,8 @@ pub const CALM_FOR: Time = 5 * SECOND;
 pub const GIVEN_BACK_IN_S: f64 = 16.0;
 /// Its rate is the mean of about this long.
 pub const RATE_OVER_S: f64 = 0.4;
+/// Sets are compared by their means of about this long, since a batch has few samples of a small one.
+pub const LATELY_S: f64 = 1.0;
 /// What is usual is kept in periods of this length, and is known after the first.
 pub const PERIOD_S: f64 = 30.0;
 /// So long does a flow's first packet leave state under the built-in rules.

@@ -29,7 +29,7 @@ use self::usual::{Usual, converses};
 use self::watch::{Lack, Watch};
 use crate::message::demand::{Cut, Demand};
 use crate::message::ledger::MOST_FLOODS;
-use crate::timers::{FLOW_LASTS_S, REFUSED_WITHIN_S, UNSEEN_FOR_S, WATCHED_WITHIN_S};
+use crate::timers::{FLOW_LASTS_S, LATELY_S, REFUSED_WITHIN_S, UNSEEN_FOR_S, WATCHED_WITHIN_S};
 
 /// A surge is described from the newest batches that have so many samples.
 const NEWEST_SAMPLES: usize = 64;
@@ -48,8 +48,6 @@ const SAMPLE_SHARE: f64 = 0.125;
 const BYSTANDER_UNDER: [f64; 2] = [0.25, 0.5];
 /// Work is estimated from samples, so this much more is the same.
 const SAME_WORK: f64 = 1.1;
-/// The work that is no flood's is the mean of about so many seconds.
-const OTHER_OVER_S: f64 = 1.0;
 /// The groups that are let in of a set which would fill the room may take this share of it.
 const ROOM_FOR_PART: f64 = 0.25;
 /// A source that cannot wait may fill the journal at this rate, or with this much for each frame.
@@ -158,17 +156,17 @@ impl Floodgate {
         let room = Room::of(&means);
         self.find_burdens(census, &means, &room, hindsight.is_some(), now);
         let other = self.measure(&news, means.is_on_trial, now, hindsight);
-        self.other += (other - self.other) * news.seconds / (news.seconds + OTHER_OVER_S);
-        let shares = self.shares(&means, other);
+        self.other += (other - self.other) * news.seconds / (news.seconds + LATELY_S);
+        let slight_under = self.slight_under();
+        let shares = self.shares(&means, other, slight_under);
         self.largest_payer = (self.watches.iter().zip(&shares))
             .filter_map(|(watch, share)| {
                 share.filter(|it| *it < watch.offered).map(|_| watch.offered)
             })
             .reduce(f64::max);
         for (watch, share) in self.watches.iter_mut().zip(shares) {
-            // Conversations must be known before their set is refused.
-            watch.is_near_refusal |=
-                means.is_on_trial && watch.is_surge && !watch.is_of_handshakes();
+            let may_pay = watch.is_surge && watch.lately >= slight_under;
+            watch.may_lack_time = may_pay && (means.is_on_trial || means.cut.is_some());
             let fitting = match watch.lack {
                 Some(Lack::Room) => room.share_for(watch.lasting_bytes_per_s(), &means),
                 Some(Lack::Bulk) => 0.0,
@@ -176,11 +174,11 @@ impl Floodgate {
             };
             // State shrinks as soon as its flood is refused, which is no reason to let that in again.
             let lacks_disk = means.lacks_disk || watch.has_lacked_disk && means.are_disks_tight;
-            watch.has_lacked_disk = lacks_disk && watch.is_surge;
+            watch.has_lacked_disk = lacks_disk && may_pay;
             if means.cut.is_none() && !(means.is_late || means.is_on_trial || lacks_disk) {
                 watch.give_back();
             }
-            watch.allow(fitting, lacks_disk, share, news.seconds, now);
+            watch.allow(fitting, share, news.seconds, now);
         }
         self.watches.retain(|it| it.goes_on(now));
         self.lacks_room = self.watches.iter().any(|it| it.lack == Some(Lack::Room));
@@ -190,6 +188,18 @@ impl Floodgate {
 
     fn surges(&self) -> impl Iterator<Item = &Watch> {
         self.watches.iter().filter(|it| it.is_surge)
+    }
+
+    /// The work a second of all surges, and of the largest.
+    fn surging(&self, work: fn(&Watch) -> f64) -> (f64, f64) {
+        self.surges().map(work).fold((0.0, 0.0), |(all, most), it| (all + it, it.max(most)))
+    }
+
+    /// A surge with less work a second causes no lack, and its refusal would end none. Many small ones can.
+    fn slight_under(&self) -> f64 {
+        let (all, largest) = self.surging(|it| it.lately);
+        let noise = self.other * (SAME_WORK - 1.0);
+        if all < noise { noise } else { noise.min(largest * BYSTANDER_UNDER[0]) }
     }
 
     fn find_surges(&mut self, census: &Census, now: Time) {
@@ -242,7 +252,9 @@ impl Floodgate {
                     && (is_large || are_many_unanswered && !converses(&suspect))
                     && !self.usual.has(&suspect)
             });
-            let is_blamed = lacks_time && (is_cut || is_large && means.is_late);
+            // Conversations go on without their first packets, so a slow cluster gains nothing by those.
+            let is_blamed =
+                lacks_time && (is_cut || is_large && means.is_late && !are_conversations);
             // Even one flow's names can take the memory or the time, and all other pairs would pay for that.
             if suspect.flows_per_s < LEAST_FLOWS_PER_S
                 && weight < too_large
@@ -259,7 +271,7 @@ impl Floodgate {
                 && let Some(watch) = self.watch(&suspect, now)
             {
                 watch.is_surge |= is_blamed;
-                watch.is_near_refusal |= weight >= watched;
+                watch.may_lack_room |= weight >= watched;
                 lack.into_iter().for_each(|lack| watch.refuse_for(lack, now));
             }
         }
@@ -316,10 +328,9 @@ impl Floodgate {
     }
 
     /// For each watch that pays for a lack of time, the work a second that it may take. The largest go first.
-    fn shares(&self, means: &Means, other: f64) -> Vec<Option<f64>> {
+    fn shares(&self, means: &Means, other: f64, slight_under: f64) -> Vec<Option<f64>> {
         let mut shares = vec![None; self.watches.len()];
-        let offered = self.surges().map(|it| it.offered).sum::<f64>();
-        let largest = self.surges().map(|it| it.offered).fold(0.0, f64::max);
+        let (offered, largest) = self.surging(|it| it.offered);
         let cut = match means.cut {
             _ if means.can_wait => return shares,
             cut if means.is_late && offered >= MUCH_WORK * (offered + other) => {
@@ -334,7 +345,8 @@ impl Floodgate {
         surges.sort_by(|a, b| b.1.offered.total_cmp(&a.1.offered));
         let mut rest = offered + other.min(self.other);
         surges.retain(|(_, it)| {
-            let pays = rest > fitting && (it.offered >= bystander || it.is_refused());
+            let least = if it.is_refused() { slight_under } else { slight_under.max(bystander) };
+            let pays = rest > fitting && it.lately >= least;
             rest -= if pays { it.offered } else { 0.0 };
             pays
         });

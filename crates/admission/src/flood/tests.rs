@@ -20,6 +20,7 @@ const SHORT: Means = Means {
     is_late: false,
     can_wait: false,
 };
+const AMPLE: Means = Means { room_bytes: None, spare_bytes: u64::MAX, ..SHORT };
 
 fn syn(src: Addr, dst: Addr, rng: &mut Rng) -> Packet<'static> {
     let (src_port, dst_port) = (rng.u16(1_024..), 443);
@@ -238,4 +239,66 @@ fn datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room() {
         assert_eq!(is_refused, hosts * u32::from(ports) > 500, "{hosts} hosts, {ports} ports");
         assert!(!flood(SHORT, forge).0.is_empty(), "with no room: {hosts} hosts, {ports} ports");
     }
+}
+
+/// Shows a gate 3 s of batches as they leave a spool. Each has 10,000 segments of one flow, and what `more` gives.
+fn in_hindsight(means: Means, mut more: impl FnMut(&mut Rng) -> Vec<Packet<'static>>) -> Floodgate {
+    let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
+    let mut encoder = Encoder::new(Sharder::new(1, 1), program.needs());
+    let (mut census, mut gate) = (Census::new(1, 1), Floodgate::default());
+    let transfer = Packet { flags: tcp::ACK, ..syn(anyone(rng), anyone(rng), rng) };
+    for start in (0..60).map(|batch| batch * SECOND / 20) {
+        let packets = [more(rng), vec![transfer; 10_000]].concat();
+        for (nth, packet) in (0..).zip(&packets) {
+            encoder.push(Stamp { time: start + nth * 1_000, source: 0, tie: 0 }, Some(packet));
+        }
+        let (frames, batch) = (encoder.frames(), encoder.finish());
+        census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 20);
+        gate.review_in_hindsight(&census, if start < SECOND { AMPLE } else { means }, &|_| 1.0);
+    }
+    gate
+}
+
+fn datagrams(count: usize) -> impl FnMut(&mut Rng) -> Vec<Packet<'static>> {
+    let one = |rng: &mut _| Packet { proto: proto::UDP, flags: 0, ..syn(anyone(rng), VICTIM, rng) };
+    move |rng| Vec::from_iter((0..count).map(|_| one(rng)))
+}
+
+#[test]
+fn a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed() {
+    let cut = Some(Cut { capacity: 1e5, ..Cut::default() });
+    for (nth, means) in [
+        Means { lacks_disk: true, ..AMPLE },
+        Means { cut, ..AMPLE },
+        Means { is_on_trial: true, ..AMPLE },
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let [slight, large] = [30, 300].map(|count| in_hindsight(means, datagrams(count)));
+        assert!(slight.surges().count() == 1 && slight.screen.is_open(), "{nth}");
+        assert!(!large.screen.is_open() && large.refuses() != means.is_on_trial, "{nth}");
+    }
+}
+
+#[test]
+fn no_spooled_frame_is_looked_at_for_a_flood_of_syns_that_is_not_refused() {
+    let watched = Means { room_bytes: Some(100 << 20), is_on_trial: true, ..AMPLE };
+    let gate = in_hindsight(watched, |rng| {
+        Vec::from_iter((0..2_500).map(|_| syn(anyone(rng), VICTIM, rng)))
+    });
+    assert!(gate.watches[0].may_lack_room && gate.screen.is_open());
+}
+
+#[test]
+fn a_late_cluster_blames_no_connections_that_go_on() {
+    let is_refused = [0, 3].map(|segments| {
+        let connect = |rng: &mut Rng| {
+            let first = syn(anyone(rng), VICTIM, rng);
+            [vec![first], vec![Packet { flags: tcp::ACK, ..first }; segments]].concat()
+        };
+        let more = |rng: &mut Rng| Vec::from_iter((0..1_000).flat_map(|_| connect(rng)));
+        in_hindsight(Means { is_late: true, ..AMPLE }, more).refuses()
+    });
+    assert_eq!(is_refused, [true, false]);
 }

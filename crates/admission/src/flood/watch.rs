@@ -14,7 +14,7 @@ use super::usual::SURGE;
 use super::widen;
 use crate::message::demand::FLOW_WORK;
 use crate::timers::{
-    CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, MISS_LASTS_S, RATE_OVER_S, seconds_between,
+    CALM_FOR, FLOW_LASTS_S, GIVEN_BACK_IN_S, LATELY_S, MISS_LASTS_S, RATE_OVER_S, seconds_between,
 };
 
 const ALL_GROUPS: f64 = GROUPS as f64;
@@ -39,7 +39,9 @@ pub(super) struct Watch {
     pub example: Traits,
     /// It pays for a lack of time or of disks.
     pub is_surge: bool,
-    pub is_near_refusal: bool,
+    /// Either is a reason to learn its conversations, which must be known before it is refused.
+    pub may_lack_time: bool,
+    pub may_lack_room: bool,
     pub has_lacked_disk: bool,
     pub lack: Option<Lack>,
     spared: Spared,
@@ -54,6 +56,8 @@ pub(super) struct Watch {
     /// Work a second: what it would take if nothing were refused, and what the last batches have of it.
     pub offered: f64,
     pub taken: f64,
+    /// The first of those without the noise of single batches.
+    pub lately: f64,
     pub refused_per_s: f64,
     pub work_per_packet: f64,
     lasting_bytes_per_work: f64,
@@ -71,7 +75,8 @@ impl Watch {
             flood: suspect.flood,
             example: suspect.example,
             is_surge: false,
-            is_near_refusal: false,
+            may_lack_time: false,
+            may_lack_room: false,
             has_lacked_disk: false,
             lack: None,
             spared: Spared::Regulars,
@@ -82,6 +87,7 @@ impl Watch {
             sifted: None,
             offered: work,
             taken: work,
+            lately: work,
             refused_per_s: 0.0,
             work_per_packet: work / suspect.packets_per_s,
             lasting_bytes_per_work: suspect.bytes_per_s * suspect.lasting_share / work,
@@ -113,10 +119,6 @@ impl Watch {
 
     pub fn is_refused(&self) -> bool {
         self.kept < ALL_GROUPS
-    }
-
-    pub fn is_of_handshakes(&self) -> bool {
-        is_handshake(self.flood.kind)
     }
 
     /// What it keeps of this work a second. The groups of few pairs are no sample, and a batch that has
@@ -160,6 +162,7 @@ impl Watch {
         let weight =
             if is_onset || sifted.is_some() { 1.0 } else { seconds / (seconds + RATE_OVER_S) };
         self.offered += (newest - self.offered) * weight;
+        self.lately += (newest - self.lately) * seconds / (seconds + LATELY_S);
         if let Some(share) = sifted {
             (self.kept, self.sifted) = (share * ALL_GROUPS, Some(share * ALL_GROUPS));
         }
@@ -179,20 +182,13 @@ impl Watch {
     }
 
     /// Cuts it at once to a surge's `share` of work, or to its part that is `fitting` the room, and gives groups back slowly.
-    pub fn allow(
-        &mut self,
-        fitting: f64,
-        lacks_disk: bool,
-        share: Option<f64>,
-        seconds: f64,
-        now: Time,
-    ) {
-        // A sample grows at the pace of its probe.
+    pub fn allow(&mut self, fitting: f64, share: Option<f64>, seconds: f64, now: Time) {
+        // A sample follows its probe at once, or that would grow without feeling it.
         let is_sampled = share.is_some() && self.lack.is_none();
         let share = share.unwrap_or(f64::INFINITY);
         let whole = self.sifted.unwrap_or(ALL_GROUPS);
         let wanted = match self.is_surge {
-            true if lacks_disk => 0.0,
+            true if self.has_lacked_disk => 0.0,
             true if share < self.offered => whole * share / self.offered,
             _ => whole,
         }
@@ -206,9 +202,9 @@ impl Watch {
         if wanted < self.kept * LEAST_CUT {
             (self.kept, self.cut_at) = (wanted.floor(), now);
         } else if wanted * LEAST_CUT > self.kept || wanted == ALL_GROUPS {
-            let given_back = ALL_GROUPS * if is_sampled { 1.0 } else { seconds / GIVEN_BACK_IN_S };
             let is_calm = now.saturating_sub(self.cut_at) >= CALM_FOR;
-            self.kept = wanted.min(self.kept + if is_calm { given_back } else { 0.0 });
+            let given_back = if is_calm { ALL_GROUPS * seconds / GIVEN_BACK_IN_S } else { 0.0 };
+            self.kept = if is_sampled { wanted } else { wanted.min(self.kept + given_back) };
         }
         self.lack = self.lack.filter(|_| self.is_refused());
     }
@@ -240,6 +236,11 @@ impl Watch {
             FloodKind::Udp => Some(FloodKind::Udp),
             _ => None,
         };
+        // In hindsight all frames must be decoded for that, and no handshake is spared for its pair.
+        let is_near = match is_handshake(self.flood.kind) {
+            true => self.may_lack_room && !has_hindsight,
+            false => self.may_lack_room || self.may_lack_time,
+        };
         let Flood { from: to, to: from, from_port: to_port, to_port: from_port, .. } = self.flood;
         Order {
             flood: self.flood,
@@ -257,8 +258,7 @@ impl Watch {
                 true => Spared::UnderWay,
                 false => self.spared,
             },
-            is_followed: refuses
-                || self.is_near_refusal && self.sifted.is_none_or(|it| it == ALL_GROUPS),
+            is_followed: refuses || is_near && self.sifted.is_none_or(|it| it == ALL_GROUPS),
         }
     }
 }
