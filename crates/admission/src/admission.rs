@@ -21,7 +21,7 @@ use crate::message::map::{Pressure, View};
 use crate::message::tap::FAR;
 use crate::message::tuning::ms;
 use crate::message::watch::Arrears;
-use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S, ON_TIME};
+use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S};
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
@@ -111,7 +111,6 @@ impl Admission {
     ) {
         let (clock, pressure) = (&view.clock, &view.clock.pressure);
         let queued = pressure.lag.saturating_add(outgoing.waited(now));
-        let is_at_work = queued >= ON_TIME / 2 || pressure.saturated || clock.scout.is_some();
         let outlook = Outlook {
             // Nothing is saved beside a missing tap, and a scout must not wait for that.
             progress: clock.saved.max(clock.scout.map_or(0, |it| it.passed)),
@@ -119,7 +118,7 @@ impl Admission {
             in_flight: queued,
             commits: outgoing.commit() * COMMITS_IN_LATENCY,
             is_saturated: pressure.saturated,
-            awaits_another: !is_at_work && outgoing.ledger().progress.promised > clock.horizon,
+            is_ahead: is_past_the_horizon(view, outgoing),
             leading_debt: pressure.leading_debt,
             able_workers: pressure.able_workers,
             is_urgent: !can_hold,
@@ -174,8 +173,10 @@ impl Admission {
             follows_outage: now.uptime - self.away_at < AT_WORK_WITHIN,
             quiet_frames_per_s: view.clock.pressure.quiet_frames_per_s,
         };
-        if !self.is_trial_stuck && self.trial.holds_back() {
-            self.shedder.note_hold(now.uptime);
+        if !self.is_trial_stuck && self.trial.holds_back(now.uptime) {
+            if self.trial.is_backed_up() {
+                self.shedder.note_hold(now.uptime);
+            }
             return true;
         }
         // Control measures a repair by what the journal has, and drops a scout that is too slow.
@@ -212,7 +213,8 @@ impl Admission {
             lacks_disk: pressure.state_outgrows_disks,
             are_disks_tight: pressure.trim_after_bytes.is_some(),
             can_wait: false,
-            cut: self.trial.cut(),
+            // A burst that has ended is only late. What waits pays once some set that still comes does.
+            cut: self.trial.cut().filter(|it| it.heaviest > 0.0),
             sample_gain: self.trial.sample_gain(),
             is_on_trial: self.trial.is_under_way(),
             is_late: self.has_outwaited_disks && pressure.state_outgrows_disks
@@ -259,7 +261,8 @@ impl Admission {
             _ => outgoing.first_unsaved_end().unwrap_or(passed),
         };
         let unapplied = passed.saturating_sub(applied);
-        let mut means = Means { can_wait: !sheds, unapplied, ..self.means(view, passed) };
+        let cut = self.trial.cut();
+        let mut means = Means { can_wait: !sheds, unapplied, cut, ..self.means(view, passed) };
         means.lacks_disk &= is_tap;
         // A file loses nothing while it waits for full disks.
         if !is_tap && pressure.state_outgrows_disks && !pressure.disks_are_full {
@@ -403,8 +406,11 @@ fn awaits_another(view: &View, outgoing: &Outgoing) -> bool {
 }
 
 fn is_ahead_of_a_slow_source(view: &View, outgoing: &Outgoing) -> bool {
-    view.clock.pressure.awaits_source
-        && outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(SECOND / 2)
+    view.clock.pressure.awaits_source && is_past_the_horizon(view, outgoing)
+}
+
+fn is_past_the_horizon(view: &View, outgoing: &Outgoing) -> bool {
+    outgoing.ledger().progress.promised > view.clock.horizon.saturating_add(SECOND / 2)
 }
 
 pub fn lacks_disk(view: &View, outgoing: &Outgoing) -> bool {

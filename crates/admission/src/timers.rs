@@ -34,6 +34,8 @@ pub const WATCHED_WITHIN_S: f64 = 3.0 * REFUSED_WITHIN_S;
 // Trials.
 /// The journal gets this much more work than the cluster has been seen to save.
 pub const WINDOW_S: f64 = 1.0;
+/// A longer wait for a save is a queue's. On many machines, a burst's first batches take over 2 s with none.
+pub const LONGEST_WAY_S: f64 = 3.0;
 /// A burst with more debt could not be saved in time, even if it ended now.
 pub const MOST_DEBT_S: f64 = timing::RECOVERY_DELAY as f64 / 1e3;
 /// The cluster has this long to show its rate at that debt, and less at a greater one.
@@ -46,7 +48,7 @@ pub const LASTING_S: [(f64, f64); 3] = [(5.0, 5.5), (10.0, 3.0), (15.0, 1.5)];
 pub const FITS_OVER_S: f64 = 4.0;
 pub const FITTED_HALVES_IN_S: f64 = 120.0;
 /// A refused flood's sample grows at this pace. Once that has been too much, it rests ever longer.
-pub const PROBE_DOUBLES_IN: Duration = ms(1_500);
+pub const PROBE_DOUBLES_IN: Duration = ms(2_000);
 pub const PROBE_RESTS: Range<Duration> = ms(30_000)..ms(240_000);
 
 // Waits of a source.
@@ -80,7 +82,7 @@ pub const OVERDUE: Duration = ms(12_000);
 pub const RELIEVED: Duration = ms(8_000);
 /// The journal takes a frame once it can be saved this long after its time, or its queue is the shortest.
 pub const SAVED_WITHIN: Duration = ms(9_000);
-/// The least queue doubles in this time while workers are idle for want of frames.
+/// What the journal may get doubles in this time while workers are idle for want of frames.
 pub const DOUBLES_IN: Duration = ms(300);
 /// Nothing is kept back for longer from a cluster that has stalled, or that waits for another source.
 pub const LONGEST_HOLD: Duration = ms(6_000);

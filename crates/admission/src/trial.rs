@@ -3,10 +3,11 @@
 //! A burst and a flood are alike in their first second, and an idle cluster cannot show what it can do. So:
 //!
 //! 1. **Hold.** The journal gets only a second more work than the cluster has been seen to save. The rest
-//!    waits in the spool or the file. Each save shows more, so this window opens as TCP's does.
+//!    waits in the spool or the file. While no stage of the cluster has a queue, saves show only that window. They
+//!    then count for nothing, and the window doubles by the clock.
 //! 2. **Cut.** The *debt* is the work beyond that rate, counted in packet time, so no fault adds to it. Floods are
-//!    refused once it is too large for any burst, or goes on growing ([`LASTING_S`]). The cluster first has some
-//!    seconds to show a higher rate.
+//!    refused if it goes on growing: for long ([`LASTING_S`]), or beyond that of any burst. The cluster first has
+//!    some seconds to show a higher rate.
 //! 3. **Release.** The cut is the source's, so a flood that moves gets no new patience. It ends once no set has
 //!    had to pay for a while, be it that the flood has ended or that a [`Probe`] has let all of it in.
 
@@ -15,13 +16,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use seine_intake::census::LEAST_FLOWS_PER_S;
-use seine_model::Time;
+use seine_model::{SECOND, Time};
 
 use crate::message::demand::{Cut, FLOW_WORK};
 use crate::probe::Probe;
 use crate::timers::{
-    A_WHILE, CALM_FOR, FITS_OVER_S, FITTED_HALVES_IN_S, LASTING_S, MEASURED_OVER, MOST_DEBT_S,
-    ON_TIME, SHORTEST_TRIAL_S, TRIAL_S, WINDOW_S, seconds_between,
+    A_WHILE, CALM_FOR, DOUBLES_IN, FITS_OVER_S, FITTED_HALVES_IN_S, LASTING_S, LONGEST_WAY_S,
+    MEASURED_OVER, MOST_DEBT_S, ON_TIME, SHORTEST_TRIAL_S, TRIAL_S, WINDOW_S, seconds_between,
 };
 
 /// Any cluster is taken to manage this much, since less is no flood.
@@ -30,6 +31,8 @@ const LEAST_RATE: f64 = LEAST_FLOWS_PER_S * FLOW_WORK;
 const OUTWEIGHED_UNDER: f64 = 0.25;
 /// Seconds of debt that are more than the noise in the count of what waits.
 const LEAST_GROWTH_S: f64 = 0.2;
+/// A debt that now grows at under this share of its mean pace is that of a burst which has ended.
+const LEAST_PACE: f64 = 0.25;
 /// Beyond so many, the older ones are joined in pairs.
 const MOST_STINTS: usize = 256;
 
@@ -62,8 +65,8 @@ pub struct Outlook {
     pub in_flight: Duration,
     pub commits: Duration,
     pub is_saturated: bool,
-    /// The cluster has time to spare, and waits for another source.
-    pub awaits_another: bool,
+    /// What it sends now would wait for another source.
+    pub is_ahead: bool,
     pub leading_debt: f64,
     pub able_workers: f64,
     /// The source can keep no more back.
@@ -79,8 +82,11 @@ pub struct Trial {
     /// The way from a send to its save with no queue: as it was seen, and with what the commits show.
     seen_latency: Duration,
     latency: Duration,
-    /// That is long, and explains the wait. A window would then measure only itself.
-    is_only_slow: bool,
+    /// Some stage has a queue. Otherwise a window would measure only itself.
+    is_backed_up: bool,
+    /// The work that may be unsaved until then, and since when that has been too little.
+    opened: f64,
+    cramped_since: Option<Duration>,
     was_held: bool,
     has_new_batch: bool,
     /// The most work a second that has lately been saved on time, and the saves that are to show the next.
@@ -144,12 +150,33 @@ impl Trial {
     }
 
     /// Whether the next batch is to stay out of the journal.
-    pub fn holds_back(&mut self) -> bool {
+    pub fn holds_back(&mut self, now: Duration) -> bool {
         let rate = self.rate().max(self.cut().map_or(0.0, |it| it.capacity));
         let debt_s = owe(0.0, self.unsaved.iter(), rate).last;
-        let holds_back = !self.is_only_slow && debt_s > self.window_s();
+        let holds_back = debt_s > self.window_s() && self.unsaved_work() >= self.opened;
         self.was_held |= holds_back;
+        self.cramped_since = self.cramped_since.or(holds_back.then_some(now));
         holds_back
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.is_backed_up
+    }
+
+    fn unsaved_work(&self) -> f64 {
+        self.unsaved.iter().map(|it| it.work).sum()
+    }
+
+    /// A queue in the store shows only by its wait, which is late. So a cluster whose rate is known gets no more
+    /// than any burst may owe.
+    fn open(&mut self, now: Duration, is_ahead: bool) {
+        if self.is_backed_up || is_ahead || self.unsaved.is_empty() {
+            (self.opened, self.cramped_since) = (0.0, None);
+        } else if self.cramped_since.take_if(|since| now - *since >= DOUBLES_IN).is_some() {
+            let seen = measure(self.saves.iter()).1.max(self.fitted);
+            let most = if self.fitted < LEAST_RATE { f64::INFINITY } else { seen * MOST_DEBT_S };
+            self.opened = (2.0 * self.unsaved_work()).min(most);
+        }
     }
 
     fn window_s(&self) -> f64 {
@@ -190,15 +217,15 @@ impl Trial {
         let is_slow = self.seen_latency >= ON_TIME;
         self.able_workers = outlook.able_workers / if is_slow { 2.0 } else { 1.0 };
         self.latency = self.seen_latency.max(outlook.commits);
-        self.is_only_slow = self.latency >= ON_TIME
-            && !outlook.is_saturated
-            && outlook.in_flight.as_secs_f64() < self.window_s();
+        let is_long = outlook.in_flight.as_secs_f64() >= self.window_s().max(LONGEST_WAY_S);
+        self.is_backed_up = outlook.is_saturated || is_long;
         let (before, at) = *self.progress.get_or_insert((outlook.progress, now));
         let has_saved = outlook.progress > before;
         if has_saved {
             self.note_save((before, now - at), outlook);
             self.progress = Some((outlook.progress, now));
         }
+        self.open(now, outlook.is_ahead);
         // A finding that waited for a stall's end would let another window of the flood in.
         let has_news = std::mem::take(&mut self.has_new_batch) || has_saved;
         if has_news && self.is_under_way() && self.has_failed(outlook) {
@@ -209,7 +236,7 @@ impl Trial {
     fn note_save(&mut self, (before, took): (Time, Duration), outlook: Outlook) {
         let has_excess = self.debt_s(self.floor()).peak > ON_TIME.as_secs_f64();
         let is_queued = std::mem::take(&mut self.was_held) || outlook.lag >= ON_TIME;
-        let is_queued = is_queued && !self.is_only_slow;
+        self.opened = if is_queued { self.opened } else { 0.0 };
         let rise = if has_excess { Duration::ZERO } else { took.min(A_WHILE) / 4 };
         self.seen_latency = outlook.in_flight.min(self.seen_latency + rise);
         // The backlog that a debt has caused outlasts that debt.
@@ -221,10 +248,13 @@ impl Trial {
             took_s: took.as_secs_f64(),
             covered_s: seconds_between(before, outlook.progress),
             work: take_before(&mut self.unsaved, outlook.progress),
-            is_telling: took <= MEASURED_OVER && !outlook.awaits_another,
+            is_telling: took <= MEASURED_OVER && self.is_backed_up,
         };
         if self.cut.is_some() {
-            self.probe.follow(took, outlook.lag, outlook.is_saturated);
+            // The backlog may be in the spools of others.
+            let ahead = Duration::from_nanos(self.sent_until.saturating_sub(outlook.progress));
+            let lag = outlook.lag.max(ahead.saturating_sub(ON_TIME));
+            self.probe.follow(took, lag, outlook.is_saturated);
         }
         self.note_fit(save, outlook.lag < ON_TIME);
         if before < self.cut_debt.1 {
@@ -237,7 +267,7 @@ impl Trial {
             let most_lost_s = if is_outweighed { 0.0 } else { outlook.lag.as_secs_f64() };
             (self.began, self.lost_s) = (None, self.lost_s.min(most_lost_s));
         }
-        while self.saves.len() > MOST_STINTS || measure(self.saves.iter().skip(1)).0 >= TRIAL_S {
+        while self.saves.len() > MOST_STINTS || self.measured_after(1).0 >= TRIAL_S {
             self.settle_saves(1);
         }
         if self.is_under_way() {
@@ -281,9 +311,14 @@ impl Trial {
         self.fitted.max(LEAST_RATE)
     }
 
+    /// What the telling saves show, without so many of the oldest.
+    fn measured_after(&self, saves: usize) -> (f64, f64) {
+        measure(self.saves.iter().skip(saves).filter(|it| it.is_telling))
+    }
+
     /// Once it is known, it may be under what has fitted: a flood can be dearer than its work says.
     fn rate(&self) -> f64 {
-        let (measured_s, rate) = measure(self.saves.iter());
+        let (measured_s, rate) = self.measured_after(0);
         rate.max(if measured_s >= SHORTEST_TRIAL_S { LEAST_RATE } else { self.floor() })
     }
 
@@ -292,12 +327,20 @@ impl Trial {
         self.unsaved.iter().chain(self.spooled.iter().take_while(|_| self.cut.is_none()))
     }
 
+    /// The work of the last second that waits.
+    fn newest_rate(&self) -> f64 {
+        let from = self.pending().last().map_or(0, |it| it.until).saturating_sub(SECOND);
+        let newest = || self.pending().filter(|it| it.until > from);
+        let seconds: f64 = newest().map(|it| seconds_between(it.from, it.until)).sum();
+        newest().map(|it| it.work).sum::<f64>() / seconds.max(1e-3)
+    }
+
     fn debt_s(&self, rate: f64) -> Owed {
         owe(self.lost_after(usize::MAX, rate), self.pending(), rate)
     }
 
     fn has_failed(&self, Outlook { is_urgent, lag, .. }: Outlook) -> bool {
-        let (rate, (measured_s, _)) = (self.rate(), measure(self.saves.iter()));
+        let (rate, (measured_s, _)) = (self.rate(), self.measured_after(0));
         let needed_s = if is_urgent { ON_TIME.as_secs_f64() } else { SHORTEST_TRIAL_S };
         // Only work beyond what has fitted is blamed, since a cluster can be slow for reasons of its own.
         let blamed_from = rate.max(self.floor());
@@ -306,13 +349,15 @@ impl Trial {
         let is_hopeless = debt_s > MOST_DEBT_S && measured_s * debt_s >= TRIAL_S * MOST_DEBT_S;
 
         let coming = owe(0.0, self.pending(), blamed_from);
-        let is_growing = coming.last >= coming.peak && coming.last > LEAST_GROWTH_S;
         let grown_s = seconds_between(self.began.unwrap_or(Time::MAX), self.known_until());
+        let is_growing = coming.last >= coming.peak
+            && coming.last > LEAST_GROWTH_S
+            && (self.newest_rate() / blamed_from - 1.0) * grown_s >= LEAST_PACE * debt_s;
         let sent_s = owe(self.lost_after(usize::MAX, rate), self.unsaved.iter(), rate).last;
         // What still waits counts too, once a fault has made alerts that late.
         let felt_s = sent_s.max(debt_s.min(lag.as_secs_f64()));
         let is_lasting = |&(after_s, most_s): &(f64, f64)| grown_s >= after_s && felt_s > most_s;
-        measured_s >= needed_s && (is_hopeless || is_growing && LASTING_S.iter().any(is_lasting))
+        measured_s >= needed_s && is_growing && (is_hopeless || LASTING_S.iter().any(is_lasting))
     }
 
     fn begin_cut(&mut self) {
@@ -333,12 +378,11 @@ impl Trial {
     }
 }
 
-/// The seconds of the telling saves, and their rate. The longest one is left out, since it may have waited for a fault.
+/// The seconds of these saves, and their rate. The longest one is left out, since it may have waited for a fault.
 fn measure<'a>(saves: impl Iterator<Item = &'a Save> + Clone) -> (f64, f64) {
-    let telling = saves.filter(|it| it.is_telling);
     let (took_s, work) =
-        telling.clone().fold((0.0, 0.0), |sum, it| (sum.0 + it.took_s, sum.1 + it.work));
-    let longest = telling.max_by(|a, b| a.took_s.total_cmp(&b.took_s)).copied().unwrap_or_default();
+        saves.clone().fold((0.0, 0.0), |sum, it| (sum.0 + it.took_s, sum.1 + it.work));
+    let longest = saves.max_by(|a, b| a.took_s.total_cmp(&b.took_s)).copied().unwrap_or_default();
     let rate = |work: f64, took_s: f64| if took_s > 1e-3 { work / took_s } else { 0.0 };
     let rest_s = took_s - longest.took_s;
     (rest_s, rate(work, took_s).max(rate(work - longest.work, rest_s)))

@@ -81,9 +81,10 @@ pub(super) fn run_shards(
 ) -> Result<(), String> {
     let has_time = meter.time_round(CUT_ROUND_AFTER);
     let run = |slot: &mut Slot| {
-        let before = slot.tally.packets;
+        let (packets, flows) = (slot.tally.packets, slot.tally.flows);
         meter.time_shard(slot.id, || slot.run(round));
-        (meter.clocks.applied)(slot.id, slot.tally.packets.wrapping_sub(before));
+        let new_flows = slot.tally.flows.saturating_sub(flows);
+        (meter.clocks.applied)(slot.id, slot.tally.packets.wrapping_sub(packets), new_flows);
         Ok(())
     };
     let Some(executor) = executor else {

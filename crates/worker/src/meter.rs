@@ -21,8 +21,8 @@ pub struct Clocks {
     /// The processor time that the process has used.
     pub cpu: fn() -> Duration,
     pub machine: fn() -> ProcessorTimes,
-    /// Is told of a shard's packets as they are applied, so that they can move a simulated clock.
-    pub applied: fn(ShardId, u64),
+    /// Is told of a shard's applied packets and of how many more flows it has, which move a simulated clock.
+    pub applied: fn(ShardId, u64, u64),
 }
 
 pub(super) struct Meter {
@@ -62,7 +62,7 @@ impl Meter {
                 uptime: Duration::default,
                 cpu: Duration::default,
                 machine: ProcessorTimes::default,
-                applied: |_, _| (),
+                applied: |_, _, _| (),
             },
             watchdog: Watchdog::default(),
             slow_shard: None,

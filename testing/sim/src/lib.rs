@@ -67,7 +67,8 @@ use self::run::Run;
 pub use self::scenario::FaultLevel;
 use self::scenario::{Feed, Scenario};
 use self::site::Site;
-pub use self::world::whose_turn;
+pub use self::world::TURN_LABEL;
+use self::world::whose_turn;
 
 pub struct Outcome {
     pub seed: u64,

@@ -1,14 +1,13 @@
 //! Runs a range of seeds in parallel, or tells the story of one.
 
+use std::iter;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use std::{fmt, iter};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seine_sim::{FaultLevel, Outcome, simulate, simulate_if, whose_turn};
+use seine_sim::{FaultLevel, Outcome, TURN_LABEL, simulate, simulate_if};
 use tracing::Level;
-use tracing_subscriber::fmt::format::Writer;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,11 +43,7 @@ fn main() -> ExitCode {
 }
 
 fn tell(seed: u64, level: Level) -> bool {
-    let label: fn(&mut Writer<'_>) -> fmt::Result = |line| match whose_turn() {
-        Some((at, name)) => write!(line, "{:7.3} {name}", at.as_secs_f64()),
-        None => Ok(()),
-    };
-    let logs = tracing_subscriber::fmt().with_timer(label).with_target(false);
+    let logs = tracing_subscriber::fmt().with_timer(TURN_LABEL).with_target(false);
     logs.with_max_level(level).with_writer(std::io::stderr).init();
     let outcome = simulate(seed);
     eprintln!("{:?}", outcome.status);

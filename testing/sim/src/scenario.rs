@@ -255,8 +255,12 @@ impl Scenario {
         let factor = pick(rng, &[1.5, 2.0, 3.0]);
         let packet_cost = Duration::from_secs_f64(factor / for_each_node);
         let from = 2 * WARM_UP + up_to(Duration::from_secs(3), rng);
-        let overload =
-            Some(Overload { span: from..from + Duration::from_secs(seconds), packet_cost, factor });
+        let overload = Some(Overload {
+            span: from..from + Duration::from_secs(seconds),
+            packet_cost,
+            flow_packets: 0,
+            factor,
+        });
         let (fault_level, worker_nodes) = (FaultLevel::OneFault, vec![1; 2]);
         Self {
             fault_level,

@@ -29,6 +29,8 @@ pub struct SlowShard {
 pub struct Overload {
     pub span: Range<Duration>,
     pub packet_cost: Duration,
+    /// A flow that stays open costs as much as so many packets more.
+    pub flow_packets: u32,
     /// The traffic is so many times what they can take.
     #[cfg_attr(not(test), expect(dead_code, reason = "a seed's story shows it"))]
     pub factor: f64,
@@ -36,13 +38,15 @@ pub struct Overload {
 
 thread_local! {
     static PACKET_COST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static FLOW_PACKETS: Cell<u32> = const { Cell::new(0) };
     /// What the present turn's packets have cost.
     static BILL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// The most of them that one shard had, and that shard. The turn's time is put down to it.
     static BUSIEST: Cell<(u64, u16)> = const { Cell::new((0, 0)) };
 }
 
-pub fn bill_packets(shard: u16, packets: u64) {
+pub fn bill_packets(shard: u16, packets: u64, new_flows: u64) {
+    let packets = packets + new_flows * u64::from(FLOW_PACKETS.get());
     BILL.set(billed() + PACKET_COST.get() * packets as u32);
     BUSIEST.set(BUSIEST.get().max((packets, shard)));
 }
@@ -98,6 +102,7 @@ impl WatchedWorker {
             let time = self.started + now.uptime;
             let cost = self.overload.packet_cost * (1 + *self.slowdown.lock());
             PACKET_COST.set(cost * self.overload.span.contains(&time).into());
+            FLOW_PACKETS.set(self.overload.flow_packets);
             let due = self.node.drive(now, out);
             if let Some(Vitals::Worker(vitals)) = self.node.vitals() {
                 let mut peak = self.peak_state_bytes.lock();

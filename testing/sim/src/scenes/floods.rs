@@ -62,7 +62,7 @@ fn costing<const MICROS: u64>(wires: impl Into<Vec<Wire>>) -> Stage {
         equip: |scenario| {
             let (span, packet_cost) =
                 (Duration::ZERO..Duration::from_secs(999), Duration::from_micros(MICROS));
-            scenario.overload = Some(Overload { span, packet_cost, factor: 0.5 });
+            scenario.overload = Some(Overload { span, packet_cost, flow_packets: 0, factor: 0.5 });
             (scenario.worker_nodes, scenario.worker_clock) = (vec![1; 2], billed);
         },
         ..stage(3, 2, wires)

@@ -6,6 +6,7 @@ mod bursts;
 mod clocks;
 mod crashes;
 mod cuts;
+mod day;
 mod decisions;
 mod disks;
 mod drains;
@@ -43,7 +44,7 @@ use crate::scenario::{FaultLevel, Feed, Scenario, Source, keeper};
 use crate::site::{Job, Site};
 use crate::traffic::Captured;
 use crate::users::{TapFeeder, TapMachine};
-use crate::world::{LinkFault, ProcessId, Side, up_to};
+use crate::world::{LinkFault, ProcessId, Side, TURN_LABEL, up_to};
 
 /// A scene's seconds count from here, when its cluster and its first ingresses have long started.
 const ZERO: Duration = Duration::from_secs(12);
@@ -82,11 +83,7 @@ impl Stage {
     }
 
     fn play(self, steps: impl Fn(&mut Scene)) {
-        if let Ok(targets) = std::env::var("SIM_LOG") {
-            let logs = tracing_subscriber::fmt::layer().with_test_writer().without_time();
-            let targets: Targets = targets.parse().expect("SIM_LOG is like seine_admission=debug");
-            _ = tracing_subscriber::registry().with(logs).with(targets).try_init();
-        }
+        show_logs();
         for seed in 0..SEEDS {
             println!("seed {seed}");
             steps(&mut self.set(Rng::with_seed(seed)));
@@ -132,6 +129,14 @@ impl Stage {
         (shape.retain_alerts, shape.tuning) = (None, Tuning::default());
         shape.follows = Tier::ALL.into();
         (self.adjust)(charter);
+    }
+}
+
+fn show_logs() {
+    if let Ok(targets) = std::env::var("SIM_LOG") {
+        let logs = tracing_subscriber::fmt::layer().with_test_writer().with_timer(TURN_LABEL);
+        let targets: Targets = targets.parse().expect("SIM_LOG is like seine_admission=debug");
+        _ = tracing_subscriber::registry().with(logs).with(targets).try_init();
     }
 }
 

@@ -89,7 +89,8 @@ fn assert_sheds_whole_pairs<const COST_MS: u64>(reversed_in: u32, kept: Range<us
     let equip = |scenario: &mut Scenario| {
         let (span, packet_cost) =
             (Duration::ZERO..Duration::from_secs(45), Duration::from_millis(COST_MS));
-        scenario.overload = Some(Overload { span, packet_cost, factor: 0.8 * COST_MS as f64 });
+        scenario.overload =
+            Some(Overload { span, packet_cost, flow_packets: 0, factor: 0.8 * COST_MS as f64 });
         (scenario.worker_nodes, scenario.worker_clock) = (vec![1; 2], billed);
         scenario.charter.rules = RuleSet::from_files(vec![("sizes.seine".into(), SIZES.into())]);
     };

@@ -28,7 +28,7 @@ pub use self::spool::{SpoolFolder, SpoolState};
 #[cfg(test)]
 pub use self::turns::slow_clock;
 use self::turns::{Body, Task};
-pub use self::turns::{processor_times, whose_turn};
+pub use self::turns::{TURN_LABEL, processor_times, whose_turn};
 
 pub type ProcessId = usize;
 /// May give a changed copy of a frame, which arrives first and keeps its sender's role.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_cluster::GroupId;
 use seine_cluster::{Actor, Address, Input, Now, Outbox, Peer, Port, ProcessorTimes};
+use tracing_subscriber::fmt::format::Writer;
 
 use super::hardware::{Hardware, HostRequest};
 use super::{Event, ProcessId, Program, World};
@@ -32,10 +33,16 @@ pub fn processor_times() -> ProcessorTimes {
     MACHINE.get()
 }
 
-/// The time and the process of the present turn, to label logs with.
+/// The time and the process of the present turn.
 pub fn whose_turn() -> Option<(Duration, Address)> {
     WHOSE_TURN.with_borrow(Clone::clone)
 }
+
+/// Begins a line of the logs with those.
+pub const TURN_LABEL: fn(&mut Writer<'_>) -> std::fmt::Result = |line| match whose_turn() {
+    Some((at, name)) => write!(line, "{:7.3} {name}", at.as_secs_f64()),
+    None => Ok(()),
+};
 
 pub(super) enum Body {
     Main(Box<dyn Program>),
