@@ -58,6 +58,25 @@ fn a_loss_moves_only_the_lost_shards() {
 }
 
 #[test]
+fn a_fixed_pool_uses_all_machines_so_a_loss_leaves_less_to_replay() {
+    let mut run = start(|it| {
+        it.worker_nodes = vec![4; 4];
+        it.charter.workers = Some(PoolSize { min: 8, max: 8 });
+        it.memory = Some(MemoryLimit { bytes: 1 << 30, shared: false });
+    });
+    let shards = |run: &Run| {
+        let mut counts = Vec::from_iter(run.status().worker_nodes.iter().map(|it| it.shards.len()));
+        counts.sort_unstable();
+        counts
+    };
+    hold_until(&mut run, 2, |_| true);
+    assert_eq!(shards(&run), [8; 4]);
+    lose_a_worker_node(&mut run);
+    hold_until(&mut run, 8, |_| true);
+    assert_eq!(shards(&run), [8, 12, 12]);
+}
+
+#[test]
 fn no_alert_waits_while_the_new_owner_of_a_shard_fetches_it() {
     let mut run = start(|it| {
         it.sources[0].feed = Feed::Paced;

@@ -20,6 +20,8 @@ use crate::message::watch::NodeId;
 use crate::message::wire::WireError;
 
 const MAX_DEAD: usize = 256;
+/// Of its capacity, a machine gets so much before the next gets any. Each costs calls in every round.
+const EIGHTHS_AT_FIRST: u64 = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Pool {
@@ -62,6 +64,12 @@ impl Pool {
 
     pub fn follows_traffic(&self) -> bool {
         self.size.is_some_and(|size| size.min < size.max)
+    }
+
+    /// Whether a node with this room is filled only by half while another has less. Each machine brings
+    /// a link and idle cores to a backlog, and its loss then leaves less to replay.
+    pub fn spreads_over(&self, room: u64) -> bool {
+        !self.follows_traffic() && room < u64::MAX
     }
 
     pub fn owns(&self, node: NodeId, shard: ShardId) -> bool {
@@ -119,20 +127,26 @@ impl Pool {
         let machines = nodes.iter().filter(|(id, node)| !node.draining && room(**id) < u64::MAX);
         let keeps_spare = self.follows_traffic() && machines.count() > 1 && left > 1;
         let most_for_one = left - u32::from(keeps_spare);
-        let ranked = nodes.iter_mut().map(|(&id, node)| ((lags(id), halvings(id)), node));
+        let limit = |node: &Node| if node.draining { 0 } else { node.capacity.min(most_for_one) };
+        let ranked = nodes.iter_mut().map(|(&id, node)| ((lags(id), halvings(id)), id, node));
         let mut in_order = Vec::from_iter(ranked);
-        in_order
-            .sort_by(|(a, x), (b, y)| (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name)));
-        for (lagging, keep_only) in [(false, true), (false, false), (true, true), (true, false)] {
-            for (_, node) in in_order.iter_mut().filter(|((lags, _), _)| *lags == lagging) {
-                let limit = if node.draining { 0 } else { node.capacity.min(most_for_one) };
-                let taken = if keep_only {
-                    std::mem::take(&mut node.workers).min(limit)
-                } else {
-                    limit - node.workers
-                };
-                node.workers += taken.min(left);
-                left -= taken.min(left);
+        in_order.sort_by(|(a, _, x), (b, _, y)| {
+            (a, x.name.len(), &x.name).cmp(&(b, y.name.len(), &y.name))
+        });
+        for alike in in_order.chunk_by_mut(|(a, ..), (b, ..)| a.0 == b.0) {
+            for (.., node) in alike.iter_mut() {
+                node.workers = node.workers.min(limit(node)).min(left);
+                left -= node.workers;
+            }
+            for peers in alike.chunk_by_mut(|(a, ..), (b, ..)| a == b) {
+                for eighths in EIGHTHS_AT_FIRST..=8 {
+                    for (_, id, node) in peers.iter_mut() {
+                        let eighths = if self.spreads_over(room(*id)) { eighths } else { 8 };
+                        let level = (u64::from(node.capacity) * eighths / 8) as u32;
+                        let taken = level.min(limit(node)).saturating_sub(node.workers).min(left);
+                        (node.workers, left) = (node.workers + taken, left - taken);
+                    }
+                }
             }
         }
     }
@@ -186,6 +200,17 @@ mod tests {
         assert_eq!(allotted(range, 1 << 30, &[1]), [20]);
         assert_eq!(allotted(range, u64::MAX, &[32, 32]), [20, 0], "they share one machine");
         assert_eq!(allotted(PoolSize { min: 20, max: 20 }, 1 << 30, &[32, 32]), [20, 0]);
+    }
+
+    #[test]
+    fn a_fixed_pool_fills_machines_by_half_and_then_evenly_but_takes_no_worker_away_for_that() {
+        let fixed = |workers| PoolSize { min: workers, max: workers };
+        assert_eq!(allotted(fixed(20), 1 << 30, &[0; 3]), [16, 4, 0]);
+        assert_eq!(allotted(fixed(64), 1 << 30, &[16, 4, 0]), [24, 20, 20]);
+        assert_eq!(allotted(fixed(64), 1 << 30, &[20, 20]), [32, 32]);
+        assert_eq!(allotted(fixed(64), 1 << 30, &[32, 32, 0]), [32, 32, 0]);
+        assert_eq!(allotted(fixed(20), u64::MAX, &[0; 3]), [20, 0, 0], "they share one machine");
+        assert_eq!(allotted(PoolSize { min: 20, max: 64 }, 1 << 30, &[0; 3]), [19, 1, 0]);
     }
 
     #[test]

@@ -572,6 +572,12 @@ impl Scheduler {
                     || !self.heard.get(id).is_some_and(HeardNode::runs_in_fits)
             });
         }
+        // Before the first packet a move costs nothing, so the first node to join keeps only its share.
+        if control.horizon == 0 && nodes.keys().any(|id| !pool.nodes.contains_key(id)) {
+            let spread =
+                nodes.iter_mut().filter(|(id, _)| pool.spreads_over(self.room_bytes(**id)));
+            spread.for_each(|(_, node)| node.workers = 0);
+        }
         pool.allot(&mut nodes, |id| self.room_bytes(id), |id| self.laggards.is_often_behind(id));
         nodes
     }
