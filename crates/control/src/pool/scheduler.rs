@@ -21,7 +21,8 @@ use crate::message::store::Tally;
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, NodeId};
 use crate::pool::timers::{
-    FITS_APART, JOINS_SETTLE_FOR, NEXT_JOINS_WITHIN, PLAN_EVERY, REPLAYS_FOR,
+    BACKLOG_FROM, FITS_APART, JOINS_SETTLE_FOR, LEVEL_WITHIN, NEXT_JOINS_WITHIN, PLAN_EVERY,
+    REPLAYS_FOR,
 };
 use crate::room::pressure::SATURATED;
 use crate::timing;
@@ -76,6 +77,9 @@ pub(crate) struct Scheduler {
     balanced_for: BTreeMap<NodeId, Node>,
     /// The earliest uptime for planning them again.
     balance_at: Duration,
+    /// While lost shards replay, nothing is evened out before this uptime. A move would take time
+    /// from both nodes, and the one that gains a shard is usually the last.
+    replay_comes_first_until: Duration,
     more_may_join_until: Duration,
     shards_moved_at: Option<Duration>,
     leaving_revision: u64,
@@ -92,6 +96,10 @@ fn median(rates: &BTreeMap<ShardId, u32>) -> u32 {
     let mut rates = Vec::from_iter(rates.values().copied());
     rates.sort_unstable();
     rates.get(rates.len() / 2).copied().unwrap_or(0)
+}
+
+fn at_work(nodes: &BTreeMap<NodeId, Node>) -> impl Iterator<Item = (&NodeId, &Node)> + Clone {
+    nodes.iter().filter(|(_, node)| node.workers > 0)
 }
 
 impl Scheduler {
@@ -180,7 +188,7 @@ impl Scheduler {
     }
 
     pub fn has_straggler(&self, control: &Control) -> bool {
-        let working = control.pool.nodes.iter().filter(|(_, node)| node.workers > 0);
+        let working = at_work(&control.pool.nodes);
         let mut beats = working.filter_map(|(id, _)| Some(&self.heard.get(id)?.beat));
         beats.clone().any(|it| it.stutters)
             && beats.any(|it| !it.stutters && it.busy < SATURATED / 2.0)
@@ -195,14 +203,14 @@ impl Scheduler {
         let pool = &control.pool;
         let mut allotted = pool.nodes.clone();
         pool.allot(&mut allotted, |id| self.room_bytes(id), |id| self.laggards.is_often_behind(id));
-        let at_work =
+        let has_settled =
             |id| self.heard.get(id).is_some_and(|heard| heard.beat.settled_at >= pool.changed_at);
         self.moving_shards() == 0
             && !self.is_committing
             && self.overlap.shards(pool).next().is_none()
             && (&self.balanced_for, &allotted) == (&pool.nodes, &pool.nodes)
             && pool.owners.iter().all(Option::is_some)
-            && pool.nodes.keys().all(at_work)
+            && pool.nodes.keys().all(has_settled)
     }
 
     /// Whether any lag may come from moves and replays, and end with them.
@@ -251,10 +259,17 @@ impl Scheduler {
                 is_loss && self.balanced_for == pool.nodes && self.moving_shards() == 0;
             self.balanced_for = if stays_balanced { nodes.clone() } else { BTreeMap::new() };
             self.balance_at = now + JOINS_SETTLE_FOR;
+            if !at_work(&nodes).eq(at_work(&pool.nodes)) {
+                self.replay_comes_first_until = now;
+            }
             if nodes.keys().any(|id| !pool.nodes.contains_key(id)) {
                 self.more_may_join_until = now + NEXT_JOINS_WITHIN;
             }
             self.forget_moves();
+        }
+        if now < self.replay_comes_first_until && pressure.is_paced && pressure.lag >= BACKLOG_FROM
+        {
+            self.balance_at = (now + REPLAYS_FOR).min(self.replay_comes_first_until);
         }
         // The first rates that a new leader hears are those of catching up after the election.
         let knows_rates = control.horizon == 0 || context.since + REPLAYS_FOR <= now;
@@ -269,6 +284,7 @@ impl Scheduler {
                     moves = balance::spread(&owners, &weights);
                     moves.iter().for_each(|&(shard, node)| owners[usize::from(shard)] = Some(node));
                     self.balance_at = now + REPLAYS_FOR;
+                    self.replay_comes_first_until = now + LEVEL_WITHIN;
                 }
                 moves.extend(balance::moves(&owners, &self.costs(pool), &weights, false));
                 for &(shard, _) in &moves {
@@ -359,7 +375,7 @@ impl Scheduler {
         nodes: &BTreeMap<NodeId, Node>,
         saved: &Saved,
     ) -> Option<BTreeMap<NodeId, Host>> {
-        let working = nodes.iter().filter(|(_, node)| node.workers > 0);
+        let working = at_work(nodes);
         let beats = working.map(|(id, node)| Some((&self.heard.get(id)?.beat, node)));
         let beats = beats.collect::<Option<Vec<_>>>()?;
         let shard_bytes = |node: &Node| {

@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use seine_cluster::status::Status;
 use seine_cluster::{MemoryLimit, PoolSize, Request};
 use seine_model::SECOND;
 
-use super::wires::{Wire, filler, honest_clients, scanners, udp_scan};
-use super::{EAST, Scene, stage};
+use super::wires::{Wire, each, filler, honest_clients, scanners, udp_scan};
+use super::{EAST, Scene, Stage, stage};
+use crate::floods::datagram;
+use crate::slow_shard::Overload;
 use crate::world::ProcessId;
 
 #[test]
@@ -77,6 +80,39 @@ fn a_pool_shrinks_onto_its_larger_nodes_whatever_their_names() {
             });
         }
         scene.assert_is_whole();
+    });
+}
+
+#[test]
+fn a_lost_nodes_shards_are_evened_out_only_once_they_have_been_replayed() {
+    // Fewer flows than these are not spread.
+    let flows = each(0.1, 0.0..10.0, |nth| {
+        let flow = |it| datagram([(0x0a00_0000 + it, 40_000), (0x0b00_0000 + it, 7)], b"");
+        (4_500 * nth..4_500 * (nth + 1)).map(flow).collect()
+    });
+    let with_a_spare =
+        stage(1, 3, [flows]).with(|it| it.workers = Some(PoolSize { min: 4, max: 4 }));
+    let equip = |it: &mut crate::scenario::Scenario| {
+        let (span, packet_cost) =
+            (Duration::ZERO..Duration::from_secs(100), Duration::from_micros(25));
+        it.overload = Some(Overload { span, packet_cost, factor: 0.6 });
+    };
+    Stage { equip, ..with_a_spare }.play(|scene| {
+        let shards = |status: &Status| {
+            let mut counts = Vec::from_iter(status.worker_nodes.iter().map(|it| it.shards.len()));
+            counts.sort_unstable();
+            counts
+        };
+        scene.writer(EAST);
+        scene.at(11.0);
+        let status = scene.run.status();
+        let lost = status.worker_nodes.iter().find(|it| it.workers > 0).unwrap();
+        let (lost, lost_at) = (scene.run.site.world.find(&lost.name).unwrap(), scene.wall());
+        scene.kill(&[lost]);
+        scene.until(1.0, |status| shards(status) == [24, 40]);
+        scene.until(15.0, |status| shards(status) != [24, 40]);
+        assert!(scene.run.status().saved_ns > lost_at + 2 * SECOND);
+        scene.until(10.0, |status| status.settled && shards(status)[0] > 24);
     });
 }
 
