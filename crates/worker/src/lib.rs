@@ -391,6 +391,7 @@ impl WorkerNode {
         self.fault.record(error, self.exact.time().filter(|_| self.is_loaded()));
         self.calls.cancel(|_| true);
         (self.loader, self.shifts, self.exact, self.scout, self.checkpointer) = Default::default();
+        self.exact.repeats_saved = true;
         self.courier.forget_offers();
         self.resting_until = now.uptime + REST_FOR;
     }

@@ -115,6 +115,8 @@ pub(super) struct Run {
     pub slots: Slots,
     pub feed: Feed,
     pub reports: Reports,
+    /// Whether a replay reports what is saved already. After an error it does, in case a partition lacks that.
+    pub repeats_saved: bool,
 }
 
 impl Run {
@@ -234,6 +236,13 @@ impl Run {
         self.reports.lacks_credit(from, view.clock.saved.max(scouted), credit)
     }
 
+    /// Whether every partition would log a round that ends at this time only to pass over it. The round
+    /// that reaches the saved alerts is reported, for its tallies.
+    fn is_known_to_store(&self, to: Time, view: &View) -> bool {
+        let is_steady = matches!(view.map.partitions().step, Step::Steady);
+        to < view.clock.saved && is_steady && self.scout.is_none() && !self.repeats_saved
+    }
+
     /// Runs every shard as far as the slices at hand allow, under one ranking and one rule set.
     /// Returns whether there was anything to do.
     pub fn run_round(
@@ -261,6 +270,7 @@ impl Run {
         }
         let round = self.plan_round(view, from..to, crew)?;
         let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
+        let is_known = self.is_known_to_store(to, view);
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (workers, bytes) = (crew.workers, self.feed.bytes_before(to));
         let is_shared = executor::is_worth_sharing(workers, bytes, &crew.meter);
@@ -275,6 +285,10 @@ impl Run {
         let packets = packets(&due).wrapping_sub(before);
         due.retain(|slot| slot.time == to);
         crew.meter.count_round((to - from) / planned as u64 * due.len() as u64, packets);
+        if is_known {
+            due.iter_mut().flat_map(|slot| &mut slot.output.partitions).for_each(Vec::clear);
+            return Ok(true);
+        }
         let rules = (rules_from, &rules.rules);
         self.reports.add(&mut due, (to, &round.generations), rules, &map.shape.tuning);
         self.reports.send(self.scout, map, calls);

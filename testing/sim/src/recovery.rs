@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seine_cluster::status::ProblemKind;
-use seine_cluster::{Bug, MemoryLimit, PoolSize};
+use seine_cluster::{Bug, GroupId, MemoryLimit, PoolSize};
 use seine_model::SECOND;
 
 use crate::run::Run;
@@ -55,6 +55,28 @@ fn a_loss_moves_only_the_lost_shards() {
     lose_a_worker_node(&mut run);
     hold_until(&mut run, 20, |run| owners(run).is_superset(&kept));
     assert_eq!(owners(&run).len(), 32);
+}
+
+#[test]
+fn a_replay_does_not_report_again_what_is_saved() {
+    let mut run = start(|it| {
+        (it.worker_nodes, it.fault_level) = (vec![1], FaultLevel::Storm);
+        let tuning = &mut it.charter.shape.tuning;
+        (tuning.snapshot_after_bytes, tuning.pull_bytes) = (1 << 30, 1_000);
+    });
+    let logged_bytes = |run: &Run| {
+        let hardware = run.site.hardware(run.leader_of("partition-0"));
+        hardware.state().storage.disks[&GroupId::Partition(0)].used_bytes()
+    };
+    hold_until(&mut run, 18, |_| true);
+    let (before, saved) = (logged_bytes(&run), run.status().saved_ns);
+    run.site.world.kill(run.site.the(Job::Worker(0)));
+    let goes_on = |run: &Run| (run.status().saved_ns > saved + SECOND).then_some(());
+    assert!(run.wait_until(run.site.world.now + Duration::from_secs(15), goes_on).unwrap());
+    let added = logged_bytes(&run) - before;
+    assert!(added < before / 4, "{added} bytes after {before}");
+    run.play().unwrap();
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
 
 #[test]
