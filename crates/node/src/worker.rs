@@ -49,7 +49,7 @@ fn keep_watch(driver: &Driver<WorkerNode>) -> Task {
 pub fn run_worker(
     access: &Access,
     name: String,
-    capacity: u32,
+    (capacity, has_own_machine): (u32, bool),
     memory: MemoryLimit,
     stop: Arc<AtomicBool>,
 ) -> Result<(), Error> {
@@ -80,6 +80,7 @@ pub fn run_worker(
     let clocks = Clocks { uptime, cpu: cpu_time, machine: processor_times, applied: |_, _| () };
     let node = WorkerNode::new(options)
         .with_memory(memory)
+        .with_own_machine(has_own_machine)
         .with_clocks(clocks)
         .with_runners(RunnersLink { tell: Box::new(move |input| runners_inbox.put(input)), loads })
         .with_resident_bytes(crate::memory::resident_bytes);

@@ -97,6 +97,7 @@ pub struct WorkerNode {
     shifts: Shifts,
     checkpointer: Checkpointer,
     courier: Courier,
+    has_own_machine: bool,
     draining: bool,
     fault: Fault,
     resting_until: Duration,
@@ -122,6 +123,7 @@ impl WorkerNode {
             shifts: Shifts::default(),
             checkpointer: Checkpointer::default(),
             courier: Courier::default(),
+            has_own_machine: false,
             draining: false,
             fault: Fault::default(),
             resting_until: Duration::ZERO,
@@ -133,6 +135,10 @@ impl WorkerNode {
     pub fn with_memory(mut self, limit: MemoryLimit) -> Self {
         self.told.memory = Some(limit);
         self
+    }
+
+    pub fn with_own_machine(self, has_own_machine: bool) -> Self {
+        Self { has_own_machine, ..self }
     }
 
     pub fn with_resident_bytes(self, resident_bytes: fn() -> u64) -> Self {
@@ -212,7 +218,6 @@ impl WorkerNode {
         self.exact.slots.retain(|shard, slot| {
             assignment.shards.binary_search(shard).is_ok() && slot.time >= trim
         });
-        self.crew.workers = assignment.workers;
         self.checkpointer.is_node_slow = assignment.is_slow;
         for (shard, slot) in &mut self.exact.slots {
             let leaving = assignment.leaving.binary_search(shard).is_ok();
@@ -286,9 +291,16 @@ impl WorkerNode {
         self.exact.slots.len() == self.assignment.shards.len()
     }
 
+    /// Where alerts can be late, no core of its own machine stays idle during a long round.
+    fn threads(&self, view: &View) -> u32 {
+        let is_pressed = self.has_own_machine && view.clock.pressure.is_paced;
+        if is_pressed { self.told.capacity } else { self.assignment.workers }
+    }
+
     /// Returns whether it ran a round.
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
+        self.crew.threads = self.threads(&view);
         self.crew.lists.fetch(&view, &mut self.calls);
         self.crew.build_ahead(&mut self.control.builder);
         if !self.crew.lists.are_whole(&view) {
@@ -455,4 +467,17 @@ impl Actor for WorkerNode {
         }
         if ran { now.uptime } else { due.min(self.crew.meter.pulse.due) }
     }
+}
+
+#[test]
+fn only_a_node_with_a_machine_of_its_own_takes_more_threads_and_only_for_paced_traffic() {
+    let threads = |(has_own_machine, is_paced)| {
+        let (name, seeds) = Default::default();
+        let options = WorkerOptions { name, capacity: 8, seeds, nonce: 1, executor: None };
+        let mut node = WorkerNode::new(options).with_own_machine(has_own_machine);
+        let mut view = View { map: message::map::Map::guessed().into(), clock: Default::default() };
+        (node.assignment.workers, view.clock.pressure.is_paced) = (2, is_paced);
+        node.threads(&view)
+    };
+    assert_eq!([(true, true), (true, false), (false, true)].map(threads), [8, 2, 2]);
 }

@@ -33,7 +33,8 @@ pub(super) enum RunCall {
 
 /// The node's workers, which its runs share.
 pub(super) struct Crew {
-    pub workers: u32,
+    /// The most that work at once.
+    pub threads: u32,
     pub meter: Meter,
     pub detectors: BTreeMap<u32, Arc<Detector>>,
     /// The last that was built ahead of its change, until the next change.
@@ -45,7 +46,7 @@ pub(super) struct Crew {
 impl Crew {
     pub fn new(executor: Option<Box<dyn Executor>>) -> Self {
         Self {
-            workers: 0,
+            threads: 0,
             meter: Meter::new(),
             detectors: BTreeMap::new(),
             built_ahead: None,
@@ -83,8 +84,8 @@ impl Crew {
 
     /// How many threads should share work that packets wait for.
     pub fn threads_if_busy(&self) -> usize {
-        let is_shared = executor::is_worth_sharing(self.workers, 0, &self.meter);
-        if is_shared && self.executor.is_some() { self.workers as usize } else { 1 }
+        let is_shared = executor::is_worth_sharing(self.threads, 0, &self.meter);
+        if is_shared && self.executor.is_some() { self.threads as usize } else { 1 }
     }
 
     pub fn each_at_once<T: Send>(
@@ -92,8 +93,8 @@ impl Crew {
         slots: Vec<&mut Slot>,
         work: impl Fn(&mut Slot) -> T + Sync,
     ) -> Vec<(ShardId, T)> {
-        let threads = self.executor.as_mut().filter(|_| slots.len() > 1);
-        executor::map_shards(threads, self.workers, slots, work, &self.meter)
+        let executor = self.executor.as_mut().filter(|_| slots.len() > 1);
+        executor::map_shards(executor, self.threads, slots, work, &self.meter)
     }
 
     /// Loads shards of so many bytes in all.
@@ -102,9 +103,9 @@ impl Crew {
         loads: Vec<(ShardId, L)>,
         bytes: usize,
     ) -> Result<Slots, Rejection> {
-        let is_shared = executor::is_worth_loading(self.workers, bytes);
-        let threads = self.executor.as_mut().filter(|_| is_shared);
-        let slots = executor::load_shards(threads, self.workers, loads, &self.meter);
+        let is_shared = executor::is_worth_loading(self.threads, bytes);
+        let executor = self.executor.as_mut().filter(|_| is_shared);
+        let slots = executor::load_shards(executor, self.threads, loads, &self.meter);
         Ok(slots.map_err(Rejection)?.map(|slot| (slot.id, slot)).collect())
     }
 }
@@ -159,7 +160,7 @@ impl Run {
         self.introduce_shards(&view.map);
         self.reports.send(self.scout, &view.map, calls);
         if let Some(from) = self.time() {
-            self.feed.pull(now.uptime, view, from, crew.workers, (self.scout, &self.slots), calls);
+            self.feed.pull(now.uptime, view, from, crew.threads, (self.scout, &self.slots), calls);
             calls.drive(now, out);
         }
     }
@@ -272,15 +273,16 @@ impl Run {
         let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
         let is_known = self.is_known_to_store(to, view);
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
-        let (workers, bytes) = (crew.workers, self.feed.bytes_before(to));
-        let is_shared = executor::is_worth_sharing(workers, bytes, &crew.meter);
+        let (threads, bytes) = (crew.threads, self.feed.bytes_before(to));
+        let is_shared = executor::is_worth_sharing(threads, bytes, &crew.meter);
         due.sort_by_key(|slot| slot.time);
         let packets =
             |due: &[&mut Slot]| due.iter().map(|it| it.tally.packets).fold(0, u64::wrapping_add);
         let (planned, before) = (due.len(), packets(&due));
-        let threads = crew.executor.as_mut().filter(|_| is_shared);
+        let executor = crew.executor.as_mut().filter(|_| is_shared);
         let spent = crew.meter.watchdog.spent();
-        executor::run_shards(threads, workers, &mut due, &round, &crew.meter).map_err(Rejection)?;
+        executor::run_shards(executor, threads, &mut due, &round, &crew.meter)
+            .map_err(Rejection)?;
         crew.meter.count_work(crew.meter.watchdog.spent() - spent);
         let packets = packets(&due).wrapping_sub(before);
         due.retain(|slot| slot.time == to);

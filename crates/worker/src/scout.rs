@@ -96,7 +96,7 @@ impl Scout {
     ) -> Result<bool, Rejection> {
         let (mut loads, mut bytes) = (Vec::new(), 0);
         for slot in exact.slots.values_mut().filter(|it| !self.run.slots.contains_key(&it.id)) {
-            if bytes >= TURN_BYTES * u64::from(crew.workers.max(1)) {
+            if bytes >= TURN_BYTES * u64::from(crew.threads.max(1)) {
                 break;
             }
             bytes += slot.tally.worker_bytes;

@@ -91,7 +91,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 serve(&args, &name, DEFAULT_WORKER_ADDRESS, Site::worker(&name, access.clone()))?;
             enter(&args, &name, Role::Worker, &http, &http)?;
             let capacity = args.workers.map_or(cores, NonZero::get);
-            run_worker(&access, name, capacity, memory, stop).map_err(follow_upgrade)?;
+            let machine = (capacity, args.local.is_none());
+            run_worker(&access, name, machine, memory, stop).map_err(follow_upgrade)?;
         }
         role => {
             let advice =
