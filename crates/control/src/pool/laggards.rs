@@ -360,6 +360,10 @@ impl Laggards {
                 record.strained = Some(spell);
                 continue;
             }
+            // Time stands, so it is busy with a scout, and a pace of 0 says nothing.
+            if from >= Some(conditions.horizon) {
+                continue;
+            }
             let covered = time.zip(from).map_or(0, |(time, from)| time.saturating_sub(from));
             let pace = Duration::from_nanos(covered).div_duration_f64(now - since);
             let cut = f64::from(others).max(RELIEVED_TO * pace) / f64::from(node.busy());

@@ -106,6 +106,16 @@ fn a_node_that_keeps_its_pace_loses_little_and_one_that_catches_up_nothing() {
 }
 
 #[test]
+fn a_busy_node_loses_nothing_while_time_stands() {
+    let shares = [0, SECOND].map(|behind| {
+        let mut laggards = Laggards::default();
+        laggards.strain(0, 0.0, behind);
+        laggards.shares(4)[0]
+    });
+    assert!(shares[0] == 0.25 && shares[1] < 0.1, "{shares:?}");
+}
+
+#[test]
 fn what_a_second_node_gives_up_does_not_go_to_the_first() {
     let mut laggards = Laggards::default();
     laggards.strain(0, 0.4, SECOND);
