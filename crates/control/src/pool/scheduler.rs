@@ -98,6 +98,11 @@ fn median(rates: &BTreeMap<ShardId, u32>) -> u32 {
     rates.get(rates.len() / 2).copied().unwrap_or(0)
 }
 
+/// Whether bands explain why a node is busy. A flood heats those of all nodes at once.
+fn are_bands_hot(cores: f64, usual_cores: f64, capacity: u32) -> bool {
+    cores > (1.5 * usual_cores + f64::from(MEASURED_FROM) / 2.0).min(f64::from(capacity) / 3.0)
+}
+
 fn at_work(nodes: &BTreeMap<NodeId, Node>) -> impl Iterator<Item = (&NodeId, &Node)> + Clone {
     nodes.iter().filter(|(_, node)| node.workers > 0)
 }
@@ -498,11 +503,8 @@ impl Scheduler {
             let workers = control.pool.nodes.get(&id).map_or(0, |node| node.workers);
             own.map(|(cost, _)| cost).sum::<f64>() > per_worker * f64::from(workers)
         };
-        let band_cores: f64 = working.iter().map(|id| self.band_cores(**id)).sum();
-        let has_hot_bands = |id| {
-            let usual = band_cores / working.len() as f64;
-            self.band_cores(id) > 1.5 * usual + f64::from(MEASURED_FROM) / 2.0
-        };
+        let usual_band_cores =
+            working.iter().map(|id| self.band_cores(**id)).sum::<f64>() / working.len() as f64;
         let weights = self.laggards.weights(&control.pool.nodes);
         let beats = working.iter().filter_map(|id| Some(&self.heard.get(id)?.beat));
         let nodes = Vec::from_iter(beats.map(|beat| {
@@ -518,7 +520,7 @@ impl Scheduler {
                     .is_some_and(|it| !pressure.hot_shards.contains(&it)),
                 has_hot_shard,
                 has_more_than_its_share: has_hot_shard && has_more_than_its_share(beat.id)
-                    || has_hot_bands(beat.id),
+                    || are_bands_hot(self.band_cores(beat.id), usual_band_cores, beat.capacity),
                 has_own_machine: self.room_bytes(beat.id) < u64::MAX,
             }
         }));
@@ -690,4 +692,10 @@ fn a_trickle_on_a_few_shards_does_not_decide_the_balance() {
         !balance::moves(&pool.owners, &scheduler.costs(&pool), &weights, true).is_empty()
     });
     assert_eq!(moved, [false, true]);
+}
+
+#[test]
+fn bands_that_take_a_third_of_a_machine_are_hot_though_all_others_are_too() {
+    let hot = [(2.6, 2.5), (1.0, 1.0), (1.0, 0.3)].map(|(own, usual)| are_bands_hot(own, usual, 5));
+    assert_eq!(hot, [true, false, true]);
 }
