@@ -72,6 +72,11 @@ impl Ledger {
         self.state_bytes(0, 1, 2)
     }
 
+    /// Of that rest, for each process, while the exact run waits for a tap.
+    pub fn fetched_ahead_bytes(self) -> u64 {
+        self.spendable_per_process() / 16
+    }
+
     /// The most that a worker node holds at once, whatever it is given. All frames are refused well before.
     pub fn shift_bytes(self) -> u64 {
         self.state_bytes(CHECKPOINT_BYTES, 7, 10).max(self.worker_state_bytes() / 5 * 6)

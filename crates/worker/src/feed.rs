@@ -1,6 +1,6 @@
 //! Pulls the node's slices from the journals, by one path in normal running and in recovery.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,12 @@ use seine_detect::Loss;
 use seine_model::Time;
 
 use super::fetch_progress::{Arrival, FetchProgress};
-use super::run::RunCall;
+use super::run::{Crew, RunCall};
 use super::{Slots, WorkerTag};
 use crate::actor::calls::Calls;
 use crate::message::journal::{Pull, PulledBatch, PulledSource, Query};
 use crate::message::layout::Step;
-use crate::message::map::{Clock, GroupId, SourceId, View};
+use crate::message::map::{Clock, GroupId, ShardId, SourceId, View};
 use crate::message::scout::{PREVIEW, ScoutId};
 use crate::message::wire::{WireError, pack};
 use crate::timers::{LONGEST_SPAN, SLOW_TRIP};
@@ -41,11 +41,19 @@ impl Trips {
     }
 }
 
+/// One that no round has reached yet. A shard goes through all slices that it holds in each round.
+struct Fetched {
+    times: Range<Time>,
+    asked_for: Range<Arrival>,
+    /// `None` if it does not open.
+    slices: Vec<(ShardId, Option<Bytes>)>,
+}
+
 #[derive(Default)]
 pub(super) struct Feed {
     sources: BTreeMap<SourceId, FetchProgress>,
-    /// The source of each lane.
-    lanes: Vec<SourceId>,
+    /// The source of each lane, and its batches in the order in which they came.
+    lanes: Vec<(SourceId, VecDeque<Fetched>)>,
     trips: BTreeMap<u16, Trips>,
     next_arrival: Arrival,
 }
@@ -59,7 +67,7 @@ impl Feed {
         arrival
     }
 
-    /// The time up to which the lanes hold every frame.
+    /// The time up to which every frame is at hand.
     pub fn covered(&mut self, clock: &Clock) -> Time {
         let covered = clock.batches.iter().map(|(source, &batches)| {
             self.sources.entry(*source).or_default().covered(batches, clock.horizon)
@@ -75,7 +83,37 @@ impl Feed {
     /// Each lane's rank. A source that is not yet ranked has no frames yet.
     pub fn ranks(&self, ranking: &[SourceId]) -> Vec<u16> {
         let rank = |source| ranking.iter().position(|ranked| ranked == source);
-        self.lanes.iter().map(|source| rank(source).map_or(u16::MAX, |rank| rank as u16)).collect()
+        self.lanes
+            .iter()
+            .map(|(source, _)| rank(source).map_or(u16::MAX, |rank| rank as u16))
+            .collect()
+    }
+
+    /// Gives the shards their slices for a round up to this time.
+    pub fn deal(&mut self, to: Time, slots: &mut Slots) {
+        for (lane, (_, batches)) in (0..).zip(&mut self.lanes) {
+            let due = batches.iter().rposition(|it| it.times.start < to).map_or(0, |last| last + 1);
+            for Fetched { times, asked_for, slices } in batches.drain(..due) {
+                for (shard, slice) in slices {
+                    let slot = slots.get_mut(&shard).filter(|it| asked_for.contains(&it.arrival));
+                    match (slot, slice) {
+                        (None, _) => {}
+                        (Some(slot), Some(slice)) => {
+                            slot.slices.push_within(lane, Cursor::new(slice), times.clone())
+                        }
+                        (Some(slot), None) => slot.slices.note_fault(times.start),
+                    }
+                }
+            }
+        }
+    }
+
+    /// While the exact run waits for a tap, it fetches what its scout has passed. The journals have that
+    /// in memory now, and a repair would wait for their disks and for the node's link.
+    fn until(&self, base: Time, clock: &Clock, ahead_bytes: u64) -> Time {
+        let has_room = || (self.bytes_before(Time::MAX) as u64) < ahead_bytes;
+        let scout = clock.scout.filter(|_| base >= clock.horizon && has_room());
+        scout.map_or(0, |it| it.passed).max(clock.horizon)
     }
 
     pub fn pull(
@@ -83,15 +121,15 @@ impl Feed {
         now: Duration,
         view: &View,
         base: Time,
-        workers: u32,
+        crew: &Crew,
         (scout, slots): (Option<ScoutId>, &Slots),
         calls: &mut Calls<WorkerTag>,
     ) {
         let tag_of = |journal| WorkerTag::Run(scout, RunCall::Pull { journal });
-        let (until, bytes) = (
-            view.clock.horizon,
-            view.map.shape.tuning.pull_bytes.saturating_mul(workers.max(1).into()),
-        );
+        let bytes = view.map.shape.tuning.pull_bytes.saturating_mul(crew.threads.max(1).into());
+        let until =
+            self.until(base, &view.clock, if scout.is_none() { crew.ahead_bytes } else { 0 });
+        let at_hand = if until > view.clock.horizon { u64::MAX } else { bytes };
         let layout = view.map.journals();
         let has_ended = |number: &u16, _: &mut Trips| !layout.has(*number);
         for (journal, _) in self.trips.extract_if(.., has_ended) {
@@ -116,7 +154,7 @@ impl Feed {
             if !asked.contains(&journal) && !asked.contains(&former) {
                 let progress = self.sources.entry(source).or_default();
                 progress.join();
-                if let Some((first, batches)) = progress.wants(batches, base..until, bytes) {
+                if let Some((first, batches)) = progress.wants(batches, base..until, at_hand) {
                     let (journal, batches) = match view.map.former_batches.get(&source) {
                         Some(&end) if batches.start < end => {
                             (former, batches.start..batches.end.min(end))
@@ -171,28 +209,19 @@ impl Feed {
                 let losses = Arc::from_iter(losses);
                 cohort.for_each(|slot| slot.losses.push(Arc::clone(&losses)));
             }
-            if !batches.is_empty() && !self.lanes.contains(&source) {
-                self.lanes.push(source);
+            let bytes = batches.iter().map(PulledBatch::bytes).sum();
+            if !batches.is_empty() && !self.lanes.iter().any(|(fed, _)| *fed == source) {
+                self.lanes.push((source, VecDeque::new()));
             }
-            let lane = self.lanes.iter().position(|fed| *fed == source).unwrap_or(0);
-            let listed = batches
-                .iter()
-                .flat_map(|it| it.slices.iter().map(|(shard, _)| (*shard, &it.times)));
-            for ((shard, times), slice) in listed.zip(&mut opened) {
-                let Some(slot) =
-                    slots.get_mut(&shard).filter(|slot| asked_for.contains(&slot.arrival))
-                else {
-                    continue;
-                };
-                match slice {
-                    Some(it) => {
-                        slot.slices.push_within(lane as u16, Cursor::new(it), times.clone())
-                    }
-                    None => slot.slices.note_fault(times.start),
-                }
+            let fetched = batches.into_iter().map(|PulledBatch { slices, times, .. }| Fetched {
+                times,
+                asked_for: asked_for.clone(),
+                slices: slices.iter().map(|(shard, _)| *shard).zip(&mut opened).collect(),
+            });
+            if let Some((_, lane)) = self.lanes.iter_mut().find(|(fed, _)| *fed == source) {
+                lane.extend(fetched);
             }
             let progress = self.sources.entry(line).or_default();
-            let bytes = batches.iter().map(PulledBatch::bytes).sum();
             progress.record(asked_for.start, next_batch, promised, bytes);
         }
         Ok(())

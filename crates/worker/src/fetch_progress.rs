@@ -14,7 +14,7 @@ pub(super) type Arrival = u64;
 struct Cohort {
     first: Arrival,
     next_batch: u64,
-    /// Every frame before this is in the lanes, or applied.
+    /// Every frame before this is at hand, or applied.
     covered: Time,
 }
 

@@ -301,6 +301,10 @@ impl WorkerNode {
     fn work(&mut self, now: Now, out: &mut dyn Outbox) -> Result<bool, Rejection> {
         let Some(view) = self.control.view.clone() else { return Ok(false) };
         self.crew.threads = self.threads(&view);
+        self.crew.ahead_bytes = self.told.memory.map_or(u64::MAX, |limit| {
+            let sharers = if limit.shared { view.clock.worker_nodes.max(1) } else { 1 };
+            limit.ledger(sharers.into()).fetched_ahead_bytes()
+        });
         self.crew.lists.fetch(&view, &mut self.calls);
         self.crew.build_ahead(&mut self.control.builder);
         if !self.crew.lists.are_whole(&view) {

@@ -35,6 +35,8 @@ pub(super) enum RunCall {
 pub(super) struct Crew {
     /// The most that work at once.
     pub threads: u32,
+    /// How much the exact run may fetch beyond the horizon.
+    pub ahead_bytes: u64,
     pub meter: Meter,
     pub detectors: BTreeMap<u32, Arc<Detector>>,
     /// The last that was built ahead of its change, until the next change.
@@ -47,6 +49,7 @@ impl Crew {
     pub fn new(executor: Option<Box<dyn Executor>>) -> Self {
         Self {
             threads: 0,
+            ahead_bytes: 0,
             meter: Meter::new(),
             detectors: BTreeMap::new(),
             built_ahead: None,
@@ -160,8 +163,10 @@ impl Run {
         self.introduce_shards(&view.map);
         self.reports.send(self.scout, &view.map, calls);
         if let Some(from) = self.time() {
-            self.feed.pull(now.uptime, view, from, crew.threads, (self.scout, &self.slots), calls);
+            self.feed.pull(now.uptime, view, from, crew, (self.scout, &self.slots), calls);
             calls.drive(now, out);
+        } else {
+            self.feed.deal(Time::MAX, &mut self.slots);
         }
     }
 
@@ -271,6 +276,7 @@ impl Run {
         }
         let round = self.plan_round(view, from..to, crew)?;
         let (rules_from, rules) = in_force(&map.rules, from).ok_or(WireError::Malformed)?;
+        self.feed.deal(to, &mut self.slots);
         let is_known = self.is_known_to_store(to, view);
         let mut due: Vec<_> = self.slots.values_mut().filter(|slot| slot.time < to).collect();
         let (threads, bytes) = (crew.threads, self.feed.bytes_before(to));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seine_cluster::status::ProblemKind;
-use seine_cluster::{Charter, Request};
+use seine_cluster::{Charter, GroupId, Request};
 
 use super::Mirror::First;
 use super::wires::{
@@ -336,5 +336,28 @@ fn a_seal_ends_a_lone_ingress_that_still_sends_what_its_predecessor_has_left() {
         // The journal may tell the ingress before it tells control.
         scene.until(0.3, |it| source(it, EAST).unwrap().standing.is_sealed());
         scene.never(3.0, |it| !source(it, EAST).unwrap().standing.is_sealed());
+    });
+}
+
+#[test]
+fn a_repair_need_not_fetch_the_frames_of_the_taps_that_stayed() {
+    let wires = [
+        [scanners(1, 0.5, 0.0..40.0), filler(0.02, 50, 0.0..40.0)].concat(),
+        scanners(2, 0.5, 0.0..40.0),
+    ];
+    stage(3, 2, wires).with(|it| it.shape.tuning.journal_cache_bytes = 10_000).play(|scene| {
+        let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+        let read_bytes = |scene: &Scene| {
+            let hardware = scene.run.site.hardware(scene.leader("journal-0"));
+            hardware.state().read_bytes.get(&GroupId::Journal(0)).copied().unwrap_or(0)
+        };
+        scene.at(5.0);
+        scene.cut_off(west, 30.0);
+        scene.at(35.0);
+        let (in_the_wait, returned) = (read_bytes(scene), scene.wall());
+        scene.until(5.0, |status| status.saved_ns > returned);
+        let in_the_repair = read_bytes(scene) - in_the_wait;
+        assert!(in_the_repair < in_the_wait / 2, "{in_the_repair} bytes after {in_the_wait}");
+        scene.assert_is_whole();
     });
 }
