@@ -11,18 +11,21 @@
 //! | Names | Each after its length |
 
 use std::fmt;
+use std::hint::select_unpredictable;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use ipnet::IpNet;
+use seine_model::Addr;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use crate::entry::spelt;
-use crate::sieve::Sieve;
+use crate::sieve::{HashedSieve, Sieve, key_of_name};
 use crate::{Entries, ListVersion};
 
 const FORMAT: u8 = 1;
@@ -30,6 +33,8 @@ const HEAD_BYTES: usize = 1 + 4 * 4;
 const V4_RECORD: usize = 4 + 1;
 const V6_RECORD: usize = 16 + 1;
 const DOMAIN_RECORD: usize = 4 + 4;
+/// A short prefix of IPv6 has many /32s. With so many more than records, they are not sieved.
+const MOST_EXTRA_BLOCKS: usize = 1 << 18;
 
 /// The SHA-256 of an image, in hexadecimal.
 pub type ListHash = String;
@@ -41,8 +46,15 @@ pub struct List {
     prefixes: u32,
     /// Where the sections of IPv4, IPv6 and domains end.
     ends: [usize; 3],
-    /// Those of IPv4 and of the domains. A node that never searches builds none.
-    sieves: Arc<OnceLock<[Sieve; 2]>>,
+    /// A node that never searches builds none.
+    sieves: Arc<OnceLock<Sieves>>,
+}
+
+struct Sieves {
+    v4: Sieve,
+    /// Of an address's first 32 bits.
+    v6: HashedSieve,
+    names: HashedSieve,
 }
 
 impl List {
@@ -87,26 +99,43 @@ impl List {
         &self.image
     }
 
+    /// False for most addresses that [`Self::prefix_of`] does not find. It takes no branch on the family.
+    #[inline]
+    pub fn may_hold(&self, addr: Addr) -> bool {
+        let (Sieves { v4, v6, .. }, is_v4) = (self.sieves(), addr.is_v4());
+        let in_v4 = v4.may_hold(select_unpredictable(is_v4, addr.0 as u32, 0));
+        select_unpredictable(is_v4, in_v4, v6.may_hold(addr.halves()[0] >> 32))
+    }
+
     /// The longest listed prefix that holds the address.
     pub fn prefix_of(&self, addr: IpAddr) -> Option<IpNet> {
-        let [v4_end, v6_end, _] = self.ends;
+        let Sieves { v4, v6, .. } = self.sieves();
         let bits = match addr {
-            IpAddr::V4(v4) if !self.sieves()[0].may_hold(v4.to_bits()) => None,
-            IpAddr::V4(_) => length_at::<V4_RECORD>(&self.image[HEAD_BYTES..v4_end], number(addr)),
-            IpAddr::V6(_) => length_at::<V6_RECORD>(&self.image[v4_end..v6_end], number(addr)),
+            IpAddr::V4(host) if v4.may_hold(host.to_bits()) => {
+                length_at(&self.v4_records()[v4.near(host.to_bits())], number(addr))
+            }
+            IpAddr::V6(host) if v6.may_hold((host.to_bits() >> 96) as u64) => {
+                length_at(self.v6_records(), number(addr))
+            }
+            _ => None,
         };
         Some(IpNet::new(addr, bits?).ok()?.trunc())
     }
 
+    /// False for most names that [`Self::domain_of`] does not find. This one may be in either case.
+    pub fn may_hold_domain_of(&self, name: &[u8]) -> bool {
+        let names = &self.sieves().names;
+        domains_of(name).fold(false, |may, domain| may | names.may_hold(key_of_name(domain)))
+    }
+
     /// The longest listed domain that this name, in lower case, is or lies under.
     pub fn domain_of<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
-        let parents = memchr::memchr_iter(b'.', name).map(|dot| &name[dot + 1..]);
-        std::iter::once(name).chain(parents).find(|domain| self.has_name(domain))
+        domains_of(name).find(|domain| self.has_name(domain))
     }
 
     pub fn has_name(&self, name: &[u8]) -> bool {
-        let checksum = crc32fast::hash(name);
-        self.sieves()[1].may_hold(checksum) && self.finds_name(name, checksum.into())
+        self.sieves().names.may_hold(key_of_name(name))
+            && self.finds_name(name, crc32fast::hash(name).into())
     }
 
     fn finds_name(&self, name: &[u8], checksum: u64) -> bool {
@@ -125,9 +154,7 @@ impl List {
 
     /// One comes again after each that lies inside it. One that those fill does not come at all.
     pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {
-        let [v4_end, v6_end, _] = self.ends;
-        let v4 = self.image[HEAD_BYTES..v4_end].as_chunks::<V4_RECORD>().0.iter();
-        let v6 = self.image[v4_end..v6_end].as_chunks::<V6_RECORD>().0.iter();
+        let (v4, v6) = (self.v4_records().iter(), self.v6_records().iter());
         let v4 = v4.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
         let v6 = v6.map(|[addr @ .., bits]| IpNet::new((*addr).into(), *bits));
         v4.chain(v6).flatten().map(|prefix| prefix.trunc())
@@ -147,21 +174,44 @@ impl List {
     }
 
     #[inline]
-    fn sieves(&self) -> &[Sieve; 2] {
+    fn sieves(&self) -> &Sieves {
         self.sieves.get_or_init(|| {
-            let v4 = self.image[HEAD_BYTES..self.ends[0]].as_chunks::<V4_RECORD>().0.iter();
-            let to_its_end = |&[ref start @ .., bits]: &[u8; V4_RECORD]| {
-                let start = u32::from_be_bytes(*start);
-                start..=start | u32::MAX.unbounded_shr(bits.into())
+            let blocks = self.v6_records().iter().map(span_of);
+            let extra: usize = blocks.clone().map(|it| (it.end() - it.start()) as usize).sum();
+            let v6 = match extra {
+                ..=MOST_EXTRA_BLOCKS => {
+                    HashedSieve::new(blocks.len() + extra, blocks.flatten().map(u64::from))
+                }
+                _ => HashedSieve::of_all_keys(),
             };
-            let checksums = self.index().iter().map(|it| (u64::from_be_bytes(*it) >> 32) as u32);
-            [Sieve::new(v4.map(to_its_end)), Sieve::new(checksums.map(|it| it..=it))]
+            let names = HashedSieve::new(self.index().len(), self.domains().map(key_of_name));
+            Sieves { v4: Sieve::new(self.v4_records().iter().map(span_of)), v6, names }
         })
+    }
+
+    fn v4_records(&self) -> &[[u8; V4_RECORD]] {
+        self.image[HEAD_BYTES..self.ends[0]].as_chunks().0
+    }
+
+    fn v6_records(&self) -> &[[u8; V6_RECORD]] {
+        self.image[self.ends[0]..self.ends[1]].as_chunks().0
     }
 
     fn index(&self) -> &[[u8; DOMAIN_RECORD]] {
         self.image[self.ends[1]..self.ends[2]].as_chunks().0
     }
+}
+
+/// The name itself, and then each that it lies under.
+#[inline]
+fn domains_of(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::once(name).chain(memchr::memchr_iter(b'.', name).map(|dot| &name[dot + 1..]))
+}
+
+/// The first 32 bits of the addresses from a record's start to the end of its prefix.
+fn span_of<const N: usize>(record: &[u8; N]) -> RangeInclusive<u32> {
+    let start = u32::from_be_bytes(std::array::from_fn(|nth| record[nth]));
+    start..=start | u32::MAX.unbounded_shr(record[N - 1].into())
 }
 
 fn number(addr: IpAddr) -> u128 {
@@ -195,13 +245,12 @@ fn stretches<const N: usize>(prefixes: &[IpNet]) -> Vec<[u8; N]> {
     records
 }
 
-fn length_at<const N: usize>(section: &[u8], addr: u128) -> Option<u8> {
+fn length_at<const N: usize>(records: &[[u8; N]], addr: u128) -> Option<u8> {
     let start = |record: &[u8; N]| {
         let mut bytes = [0; 16];
         bytes[V6_RECORD - N..].copy_from_slice(&record[..N - 1]);
         u128::from_be_bytes(bytes)
     };
-    let records = section.as_chunks().0;
     let record = records[..records.partition_point(|it| start(it) <= addr)].last()?;
     let shared_bits = (start(record) ^ addr).leading_zeros() as usize - 8 * (V6_RECORD - N);
     Some(record[N - 1]).filter(|&bits| usize::from(bits) <= shared_bits)

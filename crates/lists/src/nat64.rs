@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv6Net};
+use seine_model::Addr;
 
 const WELL_KNOWN: Ipv6Net = Ipv6Net::new_assert(Ipv6Addr::new(0x64, 0xff9b, 0, 0, 0, 0, 0, 0), 96);
 /// Operators take prefixes of any length from this one (RFC 8215).
@@ -27,6 +28,14 @@ impl Nat64 {
     pub fn as_prefix(prefix: IpNet) -> Option<Ipv6Net> {
         let IpNet::V6(prefix) = prefix else { return None };
         Self::PREFIX_LENGTHS.contains(&prefix.prefix_len()).then_some(prefix)
+    }
+
+    /// False for nearly all addresses that stand for no host.
+    #[inline]
+    pub fn may_translate(&self, addr: Addr) -> bool {
+        let starts_as = |prefix: &Ipv6Net| addr.0 >> 96 == prefix.addr().to_bits() >> 96;
+        // Both reserved prefixes start alike.
+        starts_as(&WELL_KNOWN) || self.longest_first.iter().any(starts_as)
     }
 
     /// The IPv4 host that an address stands for.

@@ -1,28 +1,39 @@
-//! A bitmap that turns most keys away with one load, where a binary search of a large list waits for many.
+//! Bitmaps that turn most keys away with one load, where a binary search of a large list waits for many.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+
+use seine_model::{GOLDEN_RATIO, folded_multiply};
 
 const BITS_PER_RECORD: usize = 16;
 const LEAST_BITS: usize = 1 << 12;
 
+fn bits_for(records: usize) -> usize {
+    (records * BITS_PER_RECORD).clamp(LEAST_BITS, 1 << 31).next_power_of_two()
+}
+
 /// It has a bit for each value of a key's first bits.
 pub struct Sieve {
     words: Box<[u64]>,
+    /// For each word, and for their end, how many ranges start before it.
+    earlier: Box<[u32]>,
     shift: u32,
 }
 
 impl Sieve {
-    /// The ranges ascend. If they do not, it lacks some, and takes no longer.
+    /// The ranges' starts ascend. If they do not, it lacks some, and takes no longer.
     pub fn new(ranges: impl ExactSizeIterator<Item = RangeInclusive<u32>>) -> Self {
-        let bits = (ranges.len() * BITS_PER_RECORD).clamp(LEAST_BITS, 1 << 31).next_power_of_two();
+        let (count, bits) = (ranges.len(), bits_for(ranges.len()));
         let (mut words, shift, mut next) = (vec![0; bits / 64], u32::BITS - bits.ilog2(), 0);
-        for range in ranges {
+        let mut earlier = Vec::with_capacity(words.len() + 1);
+        for (nth, range) in (0..).zip(ranges) {
+            earlier.resize(earlier.len().max((range.start() >> shift) as usize / 64 + 1), nth);
             for bit in next.max(range.start() >> shift)..=range.end() >> shift {
                 words[bit as usize / 64] |= 1 << (bit % 64);
                 next = bit + 1;
             }
         }
-        Self { words: words.into(), shift }
+        earlier.resize(words.len() + 1, count as u32);
+        Self { words: words.into(), earlier: earlier.into(), shift }
     }
 
     #[inline]
@@ -30,6 +41,54 @@ impl Sieve {
         let bit = key >> self.shift;
         self.words[bit as usize / 64] >> (bit % 64) & 1 != 0
     }
+
+    /// A few of the ranges, among which is the last that starts at or before the key.
+    pub fn near(&self, key: u32) -> Range<usize> {
+        let word = (key >> self.shift) as usize / 64;
+        self.earlier[word].saturating_sub(1) as usize..self.earlier[word + 1] as usize
+    }
+}
+
+/// A Bloom filter, for keys that crowd together. Each has three bits of one word.
+pub struct HashedSieve(Box<[u64]>);
+
+impl HashedSieve {
+    pub fn new(count: usize, keys: impl Iterator<Item = u64>) -> Self {
+        let mut sieve = Self(vec![0; bits_for(count) / 64].into());
+        for key in keys {
+            let (word, bits) = sieve.place_of(key);
+            sieve.0[word] |= bits;
+        }
+        sieve
+    }
+
+    pub fn of_all_keys() -> Self {
+        Self([u64::MAX].into())
+    }
+
+    #[inline]
+    pub fn may_hold(&self, key: u64) -> bool {
+        let (word, bits) = self.place_of(key);
+        self.0[word] & bits == bits
+    }
+
+    #[inline]
+    fn place_of(&self, key: u64) -> (usize, u64) {
+        let hash = folded_multiply(key, GOLDEN_RATIO);
+        let bits = [0, 6, 12].into_iter().fold(0, |bits, at| bits | 1 << ((hash >> at) % 64));
+        ((hash >> 32) as usize & (self.0.len() - 1), bits)
+    }
+}
+
+/// A name's key, which is the same in either case. It reads only the name's two ends.
+#[inline]
+pub fn key_of_name(name: &[u8]) -> u64 {
+    const CASE: u64 = u64::from_le_bytes([b'a' - b'A'; 8]);
+    let [first, last] = match (name.first_chunk(), name.last_chunk()) {
+        (Some(first), Some(last)) => [*first, *last].map(u64::from_le_bytes),
+        _ => [name.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)); 2],
+    };
+    folded_multiply((first | CASE) ^ GOLDEN_RATIO, last | CASE).wrapping_add(name.len() as u64)
 }
 
 #[test]

@@ -228,6 +228,44 @@ fn a_search_finds_the_longest_of_nested_prefixes() {
 }
 
 #[test]
+fn the_sieves_pass_all_that_is_listed_and_little_else() {
+    let rng = &mut fastrand::Rng::with_seed(2);
+    let flip = |addr: IpAddr, bits: u128| match addr {
+        IpAddr::V4(addr) => IpAddr::V4((addr.to_bits() ^ (bits >> 96) as u32).into()),
+        IpAddr::V6(addr) => IpAddr::V6((addr.to_bits() ^ bits).into()),
+    };
+    let families: [IpAddr; 2] = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+    let prefixes = Vec::from_iter((0..1_000).map(|nth| {
+        let host = IpNet::from(flip(families[nth % 2], rng.u128(..)));
+        let bits = if rng.bool() { rng.u8(20..=32) } else { host.prefix_len() };
+        IpNet::new(host.addr(), bits).unwrap().trunc()
+    }));
+    let name = |rng: &mut fastrand::Rng| {
+        let mut label = || String::from_iter((0..rng.u8(1..12)).map(|_| rng.lowercase()));
+        [label(), label()].join(".")
+    };
+    let domains = Vec::from_iter((0..1_000).map(|_| name(rng)));
+    let list = List::new(Entries { prefixes: prefixes.clone(), domains: domains.clone() });
+    for prefix in prefixes.iter().cycle().take(4_000) {
+        let addr = flip(prefix.addr(), rng.u128(..) >> rng.u8(16..128));
+        let holders = prefixes.iter().copied().filter(|prefix| prefix.contains(&addr));
+        let longest = holders.max_by_key(IpNet::prefix_len);
+        assert_eq!(list.prefix_of(addr), longest);
+        assert!(longest.is_none() || list.may_hold(addr.into()), "{addr}");
+    }
+    for domain in domains {
+        let under = format!("{}.{domain}", name(rng));
+        assert!(list.has_name(domain.as_bytes()));
+        assert!(list.may_hold_domain_of(under.to_uppercase().as_bytes()), "{under}");
+    }
+    let passed = (0..1_000).filter(|nth| {
+        list.may_hold(flip(families[nth % 2], rng.u128(..)).into())
+            || list.may_hold_domain_of(name(rng).as_bytes())
+    });
+    assert!(passed.count() < 100);
+}
+
+#[test]
 fn a_domain_holds_the_names_under_it_and_no_damage_makes_a_search_panic() {
     let list =
         read("evil.example\na.evil.example\n.onion\n10.0.0.0/8\n2001:db8::/32", None).unwrap();

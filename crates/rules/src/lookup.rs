@@ -51,7 +51,7 @@ impl Search {
 
     fn run(self, list: &List, nat64: Option<&Nat64>, value: Word, texts: &mut Texts) -> Word {
         let prefix = || {
-            let addr = Addr(value).into();
+            let addr = Some(Addr(value)).filter(|&it| may_hold(list, nat64, it))?.into();
             list.prefix_of(addr).or_else(|| list.prefix_of(nat64?.host_behind(addr)?.into()))
         };
         match self {
@@ -62,6 +62,7 @@ impl Search {
                 let entry = if is_host { prefix.addr().to_string() } else { prefix.to_string() };
                 texts.add(entry.as_bytes())
             }),
+            Self::HasDomain if !list.may_hold_domain_of(texts.get(value)) => 0,
             Self::HasDomain | Self::Domain => {
                 let name = texts.lowercase(value);
                 match list.domain_of(texts.get(name)) {
@@ -71,6 +72,11 @@ impl Search {
             }
         }
     }
+}
+
+#[inline(always)]
+fn may_hold(list: &List, nat64: Option<&Nat64>, addr: Addr) -> bool {
+    list.may_hold(addr) | nat64.is_some_and(|it| it.may_translate(addr))
 }
 
 /// The prefixes of one family and length, each with its number.
