@@ -100,7 +100,7 @@ impl List {
     }
 
     /// False for most addresses that [`Self::prefix_of`] does not find. It takes no branch on the family.
-    #[inline]
+    #[inline(always)]
     pub fn may_hold(&self, addr: Addr) -> bool {
         let (Sieves { v4, v6, .. }, is_v4) = (self.sieves(), addr.is_v4());
         let in_v4 = v4.may_hold(select_unpredictable(is_v4, addr.0 as u32, 0));

@@ -1,11 +1,14 @@
 //! Bitmaps that turn most keys away with one load, where a binary search of a large list waits for many.
 
+use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
 use seine_model::{GOLDEN_RATIO, folded_multiply};
 
 const BITS_PER_RECORD: usize = 16;
 const LEAST_BITS: usize = 1 << 12;
+/// So many stay in the cache, and a large list's own bits do not.
+const COARSE_BITS: usize = 1 << 16;
 
 fn bits_for(records: usize) -> usize {
     (records * BITS_PER_RECORD).clamp(LEAST_BITS, 1 << 31).next_power_of_two()
@@ -14,6 +17,8 @@ fn bits_for(records: usize) -> usize {
 /// It has a bit for each value of a key's first bits.
 pub struct Sieve {
     words: Box<[u64]>,
+    /// The same for fewer of those bits. Real lists leave most of them clear.
+    coarse: Box<[u64; COARSE_BITS / 64]>,
     /// For each word, and for their end, how many ranges start before it.
     earlier: Box<[u32]>,
     shift: u32,
@@ -24,28 +29,41 @@ impl Sieve {
     pub fn new(ranges: impl ExactSizeIterator<Item = RangeInclusive<u32>>) -> Self {
         let (count, bits) = (ranges.len(), bits_for(ranges.len()));
         let (mut words, shift, mut next) = (vec![0; bits / 64], u32::BITS - bits.ilog2(), 0);
+        let (mut coarse, mut next_coarse) = (Box::new([0; _]), 0);
         let mut earlier = Vec::with_capacity(words.len() + 1);
         for (nth, range) in (0..).zip(ranges) {
             earlier.resize(earlier.len().max((range.start() >> shift) as usize / 64 + 1), nth);
-            for bit in next.max(range.start() >> shift)..=range.end() >> shift {
-                words[bit as usize / 64] |= 1 << (bit % 64);
-                next = bit + 1;
-            }
+            fill(&mut words, &range, &mut next);
+            fill(&mut coarse[..], &range, &mut next_coarse);
         }
         earlier.resize(words.len() + 1, count as u32);
-        Self { words: words.into(), earlier: earlier.into(), shift }
+        Self { words: words.into(), coarse, earlier: earlier.into(), shift }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn may_hold(&self, key: u32) -> bool {
-        let bit = key >> self.shift;
-        self.words[bit as usize / 64] >> (bit % 64) & 1 != 0
+        let is_near = has(&self.coarse[..], key >> (u32::BITS - COARSE_BITS.ilog2()));
+        is_near & has(&self.words, select_unpredictable(is_near, key >> self.shift, 0))
     }
 
     /// A few of the ranges, among which is the last that starts at or before the key.
     pub fn near(&self, key: u32) -> Range<usize> {
         let word = (key >> self.shift) as usize / 64;
         self.earlier[word].saturating_sub(1) as usize..self.earlier[word + 1] as usize
+    }
+}
+
+#[inline(always)]
+fn has(words: &[u64], bit: u32) -> bool {
+    words[bit as usize / 64] >> (bit % 64) & 1 != 0
+}
+
+/// Sets the bits of these keys, from `next` on.
+fn fill(words: &mut [u64], keys: &RangeInclusive<u32>, next: &mut u32) {
+    let shift = u32::BITS - (64 * words.len()).ilog2();
+    for bit in (*next).max(keys.start() >> shift)..=keys.end() >> shift {
+        words[bit as usize / 64] |= 1 << (bit % 64);
+        *next = bit + 1;
     }
 }
 
