@@ -8,7 +8,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 use seine_incidents::Attempts;
 use seine_model::{
-    Addr, Alert, Endpoints, Event, EventData, EventKind, Moment, Order, SECOND, Stamp, Time, Value,
+    Addr, Alert, Endpoints, Event, EventData, EventKind, FieldType, Moment, Order, SECOND, Stamp,
+    Time, Value,
 };
 use seine_protocols::Service;
 
@@ -337,6 +338,104 @@ fn the_built_in_rules_on_logins_equal_a_plain_reading_of_them() {
         alerts += found.len();
     }
     assert!(alerts > 500, "too few alerts to prove much: {alerts}");
+}
+
+/// Two networks and two lists, which each hold some of the addresses and names of [`events`].
+fn add_sets(rules: &mut RuleSet) {
+    let networks = ["ours=10.0.0.0/23,2001:db8::a", "mirrors=10.0.1.1"];
+    rules.settings.extend(networks.map(|it| crate::Networks::network(it).unwrap()));
+    let feeds =
+        [("threats", "10.0.0.1\n10.0.2.0/24\n2001:db8::b\nal.example"), ("more", "10.0.3.0")];
+    for (name, feed) in feeds {
+        let list = seine_lists::Feed::read(feed.as_bytes(), None).unwrap().list;
+        rules.lists.insert(name.into(), list.into());
+    }
+}
+
+/// The plain reading's alerts, which the cluster's must equal.
+#[track_caller]
+fn assert_plain(rules: &RuleSet, events: &[Event], rng: &mut Rng) -> Vec<Alert> {
+    let program = Arc::new(Program::compile(rules).unwrap());
+    let (mut plain, mut cluster) = (Plain::new(program.clone()), Cluster::new(&program, rng));
+    let (mut expected, mut found) = (Vec::new(), Vec::new());
+    events.iter().for_each(|event| plain.event(event, &mut expected));
+    cluster.run(events, &mut found);
+    for all in [&mut expected, &mut found] {
+        all.iter_mut().for_each(|alert| alert.cause = None);
+        all.sort_by(|a, b| a.rule.cmp(&b.rule));
+    }
+    assert!(expected == found && plain.state.ignored == cluster.ignored(), "{:?}", rules.files);
+    expected
+}
+
+/// Together they ask about more sets than get a mark.
+#[test]
+fn marked_events_equal_a_plain_reading_of_random_rules() {
+    let mut alerts = 0;
+    for seed in seeds() {
+        let rng = &mut Rng::with_seed(seed);
+        let mut rules = rule_set(&[(); RULES].map(|()| rng.u64(..)), None);
+        let mut parts = Vec::from_iter(rules.files[0].1.split("\nif ").map(String::from));
+        let mut before = parts[0].clone();
+        for part in &mut parts[1..] {
+            let has_user = before.rfind("on login") > before.rfind("on alert");
+            before += part;
+            let (end, not) = (rng.choice(["client", "server"]), rng.choice(["", "not "]));
+            let (end, not, subnet) = (end.unwrap(), not.unwrap(), rng.u8(..4));
+            let test = match rng.u8(..6) {
+                0 => format!("{not}{end}.is_ours"),
+                1 => format!("{end} {not}in [@threats, @more]"),
+                2 => format!("{end} {not}in @threats"),
+                3 if has_user => format!("user {not}in @threats"),
+                _ => format!("{end} {not}in [10.0.{subnet}.0/{}, ::/0]", rng.u8(31..=32)),
+            };
+            *part = format!("{test} {} {part}", rng.choice(["and", "or"]).unwrap());
+        }
+        rules.files[0].1 = parts.join("\nif ");
+        add_sets(&mut rules);
+        let mut events = events(rng, 400, &mut Moment::default());
+        for event in events.iter_mut().step_by(3) {
+            event.data =
+                EventData::with_fields(event.kind(), &[("user", Value::Text(b"x.Al.example"))]);
+        }
+        alerts += assert_plain(&rules, &events, rng).len();
+    }
+    assert!(alerts > 10 * seeds().count(), "too few alerts to prove much: {alerts}");
+}
+
+#[test]
+fn the_built_in_rules_with_networks_and_lists_equal_a_plain_reading_of_them() {
+    const ADDRESSES: [Addr; 2] = [Addr::v4(0x0a00_0001), Addr::v4(0x0a00_0002)];
+    let names: [&[u8]; 4] = [b"", b"al.example", b"WWW.Al.example", b"bal.example"];
+    let mut rules =
+        RuleSet { settings: vec![("all.threshold".into(), "2".into())], ..RuleSet::builtin() };
+    add_sets(&mut rules);
+    let mut named = BTreeMap::<_, usize>::new();
+    for seed in 0..10 {
+        let rng = &mut Rng::with_seed(seed);
+        let mut events = events(rng, 10_000, &mut Moment::default());
+        for event in &mut events {
+            let kind = *rng.choice(EventKind::ALL).unwrap();
+            let fields = Vec::from_iter(kind.fields().iter().map(|field| {
+                let value = match field.ty {
+                    FieldType::Text => Value::Text(rng.choice(names).unwrap()),
+                    FieldType::Addr => Value::Addr(&ADDRESSES[rng.usize(..2)]),
+                    _ => Value::Number(rng.choice([0, 0, 1, 2, 9_000]).unwrap()),
+                };
+                (field.name, value)
+            }));
+            event.data = EventData::with_fields(kind, &fields);
+            event.endpoints.proto = rng.choice([1, 6, 17]).unwrap();
+            event.endpoints.server_port = rng.choice([23, 25, 53, 443, 40_000]).unwrap();
+        }
+        for alert in assert_plain(&rules, &events, rng) {
+            *named.entry(alert.rule).or_default() += 1;
+        }
+    }
+    for rule in ["listed_contact", "flood_source", "mirai_scan", "beacon"]
+    {
+        assert!(named.keys().any(|it| **it == *rule), "{rule}: {named:?}");
+    }
 }
 
 #[test]

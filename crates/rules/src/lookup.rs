@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use ipnet::IpNet;
 use seine_lists::{List, Nat64};
 use seine_model::Addr;
 
 use crate::constant::Constant;
-use crate::operators::mask;
+use crate::stretches::Stretches;
 use crate::wire::{Repr, Texts, Word, int, word};
 
 #[derive(Debug)]
@@ -21,11 +21,7 @@ pub enum Lookup {
     Domains(HashSet<Vec<u8>>),
     /// Whether any of these tests of membership holds.
     Any(Vec<Arc<Lookup>>),
-    /// The number of the longest prefix that holds an address, or `otherwise`.
-    Prefixes {
-        longest_first: Vec<Level>,
-        otherwise: i64,
-    },
+    Prefixes(ByPrefix),
     /// The name with the number that this gives, or no text.
     Names(Box<Lookup>, Vec<String>),
     /// In a named list. Only a program that runs on workers has its entries. An address that a
@@ -79,12 +75,15 @@ fn may_hold(list: &List, nat64: Option<&Nat64>, addr: Addr) -> bool {
     list.may_hold(addr) | nat64.is_some_and(|it| it.may_translate(addr))
 }
 
-/// The prefixes of one family and length, each with its number.
-#[derive(Debug)]
-pub struct Level {
-    v4: bool,
-    bits: u8,
-    numbers: HashMap<Word, i64>,
+/// The number of the longest prefix that holds an address, or `otherwise`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ByPrefix {
+    numbers: Stretches<i64>,
+    otherwise: i64,
+    /// The least and the greatest number that it was given.
+    bounds: [i64; 2],
+    /// Whether it was given any prefix of IPv4, and any of IPv6.
+    has_family: [bool; 2],
 }
 
 impl Lookup {
@@ -125,14 +124,15 @@ impl Lookup {
 
     /// Of two numbers for one prefix, the later counts.
     pub fn by_prefix(numbers: &[(IpNet, i64)], otherwise: i64) -> Self {
-        let mut levels = BTreeMap::<_, HashMap<Word, i64>>::new();
-        for (prefix, number) in numbers {
-            let level = levels.entry((prefix.prefix_len(), prefix.addr().is_ipv4())).or_default();
-            level.insert(Addr::from(prefix.addr()).0, *number);
-        }
-        let levels =
-            levels.into_iter().rev().map(|((bits, v4), numbers)| Level { v4, bits, numbers });
-        Self::Prefixes { longest_first: levels.collect(), otherwise }
+        let latest = BTreeMap::from_iter(numbers.iter().copied());
+        let given = || latest.values().copied();
+        Self::Prefixes(ByPrefix {
+            numbers: Stretches::by_prefix(numbers, otherwise),
+            otherwise,
+            bounds: [given().fold(otherwise, i64::min), given().fold(otherwise, i64::max)],
+            has_family: [false, true]
+                .map(|is_v6| latest.keys().any(|it| it.addr().is_ipv6() == is_v6)),
+        })
     }
 
     pub fn names(named: BTreeMap<IpNet, String>) -> Self {
@@ -160,18 +160,50 @@ impl Lookup {
 
     /// What [`Self::find`] gives for every address of a family, if it lists none of them.
     pub fn for_all_of_family(&self, is_v6: bool) -> Option<Word> {
-        let Self::Prefixes { longest_first, otherwise } = self else { return None };
-        longest_first.iter().all(|level| level.v4 == is_v6).then_some(word(*otherwise))
+        let Self::Prefixes(by_prefix) = self else { return None };
+        (!by_prefix.has_family[usize::from(is_v6)]).then_some(word(by_prefix.otherwise))
     }
 
     /// The most that [`Self::find`] can give.
     pub fn max(&self) -> i64 {
+        if let Self::Prefixes(by_prefix) = self { by_prefix.bounds[1] } else { 1 }
+    }
+
+    pub fn stretches(&self) -> Option<&Stretches<i64>> {
+        if let Self::Prefixes(by_prefix) = self { Some(&by_prefix.numbers) } else { None }
+    }
+
+    /// Whether it says if some prefixes or a named list hold a value.
+    pub fn tests_membership(&self) -> bool {
         match self {
-            Self::Prefixes { longest_first, otherwise } => longest_first
-                .iter()
-                .flat_map(|level| &level.numbers)
-                .fold(*otherwise, |max, (_, number)| max.max(*number)),
-            _ => 1,
+            Self::Prefixes(by_prefix) => by_prefix.bounds == [0, 1],
+            Self::Listed(search, ..) => search.gives() == Repr::Int,
+            _ => false,
+        }
+    }
+
+    /// It may be false of two that give the same.
+    pub fn is_same(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+            || matches!((self, other), (Self::Prefixes(own), Self::Prefixes(other)) if own == other)
+    }
+
+    /// What [`Self::find`] gives for a [test](Self::tests_membership) of a named list.
+    #[inline(always)]
+    pub fn lists_addr(&self, addr: Addr) -> bool {
+        let Self::Listed(_, Some(list), nat64) = self else { return false };
+        may_hold(list, nat64.as_ref(), addr) && self.search(addr.0, &mut Texts::default()) != 0
+    }
+
+    /// The same for a text.
+    pub fn lists_name(&self, name: &[u8]) -> bool {
+        match self {
+            Self::Listed(Search::HasDomain, Some(list), _) => {
+                list.may_hold_domain_of(name)
+                    && list.domain_of(&name.to_ascii_lowercase()).is_some()
+            }
+            Self::Listed(_, Some(list), _) => list.has_name(name),
+            _ => false,
         }
     }
 
@@ -202,13 +234,7 @@ impl Lookup {
                 let mut parents = memchr::memchr_iter(b'.', name).map(|dot| &name[dot + 1..]);
                 (domains.contains(name) || parents.any(|parent| domains.contains(parent))).into()
             }
-            Self::Prefixes { longest_first, otherwise } => {
-                let mut levels = longest_first.iter().filter(|l| l.v4 == Addr(value).is_v4());
-                let number = levels.find_map(|Level { bits, numbers, .. }| {
-                    numbers.get(&mask(value, *bits, *bits)).copied()
-                });
-                word(number.unwrap_or(*otherwise))
-            }
+            Self::Prefixes(by_prefix) => word(by_prefix.numbers.at(value)),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use seine_model::{Addr, EventKind, FieldType, split_mix};
 
+use super::marks::{MARK_BITS, Marker, Marks, Question};
 use crate::Tier;
 use crate::analysis::{PROTOCOLS, server_ports};
 use crate::graph::field::Fields;
@@ -24,6 +25,8 @@ const ESSENTIAL: [Value; 2] = [field::PROTO, field::SERVER_PORT];
 const COARSE: u64 = 1 << 63;
 /// The truth values of an event are the top bits of its number.
 const FIRST_FLAG: u64 = COARSE >> EventKind::MAX_FIELDS;
+/// Its marks come below those.
+const FIRST_MARK: u64 = FIRST_FLAG >> MARK_BITS;
 
 /// A test of one field, or of its length if it is a text. It holds for a number if an odd count of
 /// the edges is at or below that.
@@ -157,10 +160,15 @@ pub struct Cases {
     of_endpoints: usize,
     flags: Vec<Value>,
     coarse_cases: u64,
+    pub marker: Marker,
 }
 
 impl Cases {
-    pub fn new<'a>(kind: EventKind, handlers: impl Iterator<Item = &'a Sliced>) -> Self {
+    pub fn new<'a>(
+        kind: EventKind,
+        handlers: impl Iterator<Item = &'a Sliced>,
+        marker: Marker,
+    ) -> Self {
         let mut atoms = Vec::from(PROTOCOLS.map(|it| Atom::one_of(field::PROTO, [it.into()])));
         atoms.push(Atom::one_of(field::SERVER_PORT, []));
         for Sliced { source, .. } in handlers {
@@ -180,7 +188,7 @@ impl Cases {
         for ((is_extra, field), atoms) in by_field {
             let is_text = field::repr(field, kind.fields()) == Repr::Text;
             let selector = Selector { stride: count, ..Selector::new(field, is_text, &atoms) };
-            if let Some(more @ ..FIRST_FLAG) = count.checked_mul(selector.is_single.len() as u64)
+            if let Some(more @ ..FIRST_MARK) = count.checked_mul(selector.is_single.len() as u64)
                 && (!is_extra || selector.is_single.len() <= 1 << u16::BITS)
             {
                 count = more;
@@ -189,7 +197,7 @@ impl Cases {
             }
         }
         let of_endpoints = selectors.iter().take_while(|it| it.field < field::TIME).count();
-        Self { selectors, of_endpoints, flags, coarse_cases }
+        Self { selectors, of_endpoints, flags, coarse_cases, marker }
     }
 
     #[inline(always)]
@@ -198,6 +206,12 @@ impl Cases {
             None | Some(Tier::Shard) => (&self.selectors, &self.flags),
             _ => (&self.selectors[..self.of_endpoints], &[]),
         }
+    }
+
+    /// The tiers that have whole events know their marks too.
+    #[inline(always)]
+    pub fn marked_number(&self, tier: Option<Tier>, fields: &Fields, marks: Marks) -> u64 {
+        self.number(tier, fields) + FIRST_MARK * u64::from(marks)
     }
 
     #[inline(always)]
@@ -216,7 +230,7 @@ impl Cases {
     /// The number of the coarse case that holds this one. Traffic can bring about very many cases,
     /// but only as many coarse ones as the rules name ports.
     pub fn coarse(&self, number: u64) -> u64 {
-        (number % FIRST_FLAG % self.coarse_cases) | COARSE
+        (number % FIRST_MARK % self.coarse_cases) | COARSE
     }
 
     /// What holds in the case with this number, of which `fields` are an example.
@@ -236,11 +250,17 @@ impl Cases {
             let is_only = selector.is_single[selector.class(fields) as usize] && !selector.is_text;
             (selector.field, (number, is_only))
         });
+        let is_marked = number & COARSE == 0 && matches!(tier, None | Some(Tier::Shard));
+        let marks = is_marked.then_some((number % FIRST_FLAG / FIRST_MARK) as Marks);
         Facts {
             is_v6: Some(families(fields)),
             examples: examples.chain(exact).collect(),
-            given: BTreeMap::new(),
+            ..marks.map(|marks| self.facts_of_marks(marks)).unwrap_or_default()
         }
+    }
+
+    pub fn facts_of_marks(&self, marks: Marks) -> Facts {
+        Facts { answers: self.marker.answers(marks), ..Facts::default() }
     }
 }
 
@@ -256,6 +276,7 @@ pub struct Facts {
     is_v6: Option<[bool; 2]>,
     /// By field: a number that passes the same tests, and whether it is the only one.
     examples: BTreeMap<Value, (u64, bool)>,
+    answers: Vec<(Question, bool)>,
     /// Fields and inputs of an update, which are then not put in their registers.
     pub given: BTreeMap<Value, Word>,
 }
@@ -265,7 +286,7 @@ impl Facts {
     pub fn of_endpoints(&self) -> Self {
         let examples =
             self.examples.range(..field::TIME).map(|(field, example)| (*field, *example));
-        Self { is_v6: self.is_v6, examples: examples.collect(), given: BTreeMap::new() }
+        Self { is_v6: self.is_v6, examples: examples.collect(), ..Self::default() }
     }
 
     pub fn is_v6(&self, addr: Value) -> Option<bool> {
@@ -280,6 +301,12 @@ impl Facts {
 
     pub fn decide(&self, graph: &Graph, value: Value) -> Option<Word> {
         let is_v6 = |addr| self.is_v6(addr);
+        if let Node::Lookup(lookup, operand) = *graph.node(value)
+            && let Some((_, holds)) = (self.answers.iter())
+                .find(|((field, set), _)| *field == operand && set.is_same(&graph.lookups[lookup]))
+        {
+            return Some((*holds).into());
+        }
         match *graph.node(value) {
             Node::Field => self.examples.get(&value).filter(|it| it.1).map(|it| it.0.into()),
             Node::Unary(Unary::IsV6, addr) => is_v6(addr).map(Word::from),

@@ -5,6 +5,7 @@ mod absence;
 mod cases;
 mod fold;
 mod inputs;
+mod marks;
 mod needs;
 
 use std::collections::BTreeSet;
@@ -16,10 +17,12 @@ use foldhash::HashMap;
 pub use self::cases::{Cases, Facts};
 use self::fold::{Folded, Folding};
 pub use self::inputs::Inputs;
+pub use self::marks::{EndSets, Marker, Marks};
 use crate::code::{Amount, KeyCode, Op, Part, Piece, Plan, Probe, Target, Test, register};
 use crate::graph::{Access, Action, Condition, Entry, Node, Value, field};
 use crate::operators::{Binary, Unary};
 use crate::run::{begin_firing_key, count_outlasts_window, recounted_entries};
+use crate::slice::Sliced;
 use crate::table::Spec;
 use crate::wire::{Buffer, Repr, Texts, int};
 use crate::{Program, Tier};
@@ -67,6 +70,13 @@ pub fn write(
         draft.sure_send = is_sure.then(|| plan.code.len() - 1);
     }
     steps
+}
+
+/// Whether the handler does nothing where these facts hold. Also gives about how many steps that took.
+pub fn is_idle(handler: &Sliced, tier: Option<Tier>, facts: &Facts) -> (bool, usize) {
+    let folding = Folding::new(handler, tier, facts);
+    let is_idle = folding.sends().is_empty() && folding.effects(&[]).is_empty();
+    (is_idle, folding.compared.get() + STEPS_PER_VALUE * handler.source.graph.values().count())
 }
 
 /// A program, one of its handlers, and the registers of that one's inputs.
