@@ -432,8 +432,7 @@ fn the_built_in_rules_with_networks_and_lists_equal_a_plain_reading_of_them() {
             *named.entry(alert.rule).or_default() += 1;
         }
     }
-    for rule in ["listed_contact", "flood_source", "mirai_scan", "beacon"]
-    {
+    for rule in ["listed_contact", "flood_source", "mirai_scan", "beacon"] {
         assert!(named.keys().any(|it| **it == *rule), "{rule}: {named:?}");
     }
 }

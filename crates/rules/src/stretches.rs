@@ -1,6 +1,7 @@
 //! All addresses, cut into stretches that each have one value.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 
 use ipnet::IpNet;
 use seine_model::Addr;
@@ -51,7 +52,21 @@ impl<T: Copy + PartialEq> Stretches<T> {
 
     #[inline(always)]
     pub fn at(&self, addr: Word) -> T {
-        self.values[self.starts[1..].partition_point(|&start| start <= addr)]
+        self.at_each([addr])[0]
+    }
+
+    /// The searches go in step, so none waits for another.
+    #[inline(always)]
+    pub fn at_each<const N: usize>(&self, addrs: [Word; N]) -> [T; N] {
+        let (mut firsts, mut left) = ([0; N], self.starts.len());
+        while left > 1 {
+            for (first, addr) in firsts.iter_mut().zip(addrs) {
+                let middle = *first + left / 2;
+                *first = select_unpredictable(self.starts[middle] <= addr, middle, *first);
+            }
+            left -= left / 2;
+        }
+        std::array::from_fn(|nth| self.values[firsts[nth]])
     }
 }
 

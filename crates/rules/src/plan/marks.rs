@@ -92,8 +92,8 @@ impl Marker {
     pub fn marks(&self, event: &Event) -> Marks {
         let (ends, mut marks) = ([event.endpoints.client, event.endpoints.server], 0);
         if self.of_constants != 0 {
-            let [client, server] = ends.map(|end| Marks::from(self.sets.constant.at(end.0)));
-            marks = (client | server << END_SETS) & self.of_constants;
+            let of_ends = self.sets.constant.at_each([ends[0].0, ends[1].0]);
+            marks = Marks::from(u16::from_le_bytes(of_ends)) & self.of_constants;
         }
         for (bit, (field, list)) in &self.of_lists {
             marks |= Marks::from(list.lists_addr(ends[usize::from(*field) % 2])) << bit;

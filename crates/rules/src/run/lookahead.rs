@@ -9,7 +9,7 @@ const GROUP: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Search {
     /// Its position among the keys.
-    pub key: u32,
+    pub key: u16,
     pub family: u32,
     pub words: u64,
     pub lines: u8,
@@ -43,7 +43,7 @@ impl Lookahead {
     ) {
         self.searches.extend(searches.iter().map(|search| {
             tables.family(search.family).inspect(|family| family.prefetch_root());
-            Search { key: first_key + search.key, ..*search }
+            Search { key: first_key as u16 + search.key, ..*search }
         }));
         while self.searches.len() >= self.done[0] + GROUP + GROUP / 4 {
             self.turn(keys, tables);

@@ -30,6 +30,8 @@ pub struct Records {
     /// Where those start that were encoded ahead for this run.
     first_key: u32,
     pub run: u64,
+    /// Whether it counts which keys are used.
+    is_watched: bool,
     /// By probe.
     pub opened: Vec<Opened>,
     pub scratch: Buffer,
@@ -50,6 +52,7 @@ impl Records {
             self.opened.resize(probes, Opened { cursor: Cursor::NONE, run: 0, key: NO_KEY });
         }
         (self.run, self.first_key) = (self.run + 1, first_key);
+        self.is_watched = planned.foresight.is_watching();
     }
 
     /// Adds it to the keys, and gives its position.
@@ -150,14 +153,24 @@ impl Records {
             (opened.run, opened.key) = (self.run, self.first_key + nth);
             let is_open = family
                 .open_at_once(self.keys.get_unchecked(opened.key as usize), &mut opened.cursor);
-            planned
-                .foresight
-                .probes
-                .get_unchecked(probe)
-                .uses
-                .update(|uses| uses.wrapping_add(is_open.into()));
+            if self.is_watched {
+                let uses = &planned.foresight.probes.get_unchecked(probe).uses;
+                uses.update(|uses| uses.wrapping_add(is_open.into()));
+            }
             is_open
         }
+    }
+
+    /// Opens a probe with no sibling, unless its family holds something.
+    #[inline(always)]
+    pub fn open_in_empty(&mut self, (probe, family): (usize, u32), tables: &Tables) -> bool {
+        let is_empty = tables.family(family).is_none();
+        if is_empty {
+            let opened = &mut self.opened[probe];
+            (opened.run, opened.key) = (self.run, NO_KEY);
+            opened.cursor.forget();
+        }
+        is_empty
     }
 
     /// Does what [`Self::widen`] does, or returns false if that is more than to append a record.
@@ -222,6 +235,7 @@ impl Records {
         opened.cursor.forget();
         if let Some(key) = self.keys.get(key as usize)
             && tables.open_at(&mut opened.cursor, (reach.schema, family), key, registers.now())
+            && self.is_watched
         {
             watched.uses.update(|uses| uses.wrapping_add(1));
         }

@@ -48,6 +48,7 @@ impl From<Mem> for Place {
 pub enum Arithmetic {
     Add = 0,
     Or = 1,
+    SubWithBorrow = 3,
     And = 4,
     Sub = 5,
     Xor = 6,

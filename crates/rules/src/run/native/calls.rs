@@ -2,7 +2,7 @@
 
 use seine_model::Time;
 
-use crate::code::{KeyCode, Op, Part};
+use crate::code::{KeyCode, Op, Opening, Part};
 use crate::graph::Value;
 use crate::lookup::Lookup;
 use crate::operators::{Binary, Unary, mask};
@@ -53,7 +53,7 @@ pub fn shortcut(op: &Op) -> Option<*const ()> {
     }
     shortcuts! {
         Unary(Labels, FirstLabel, LongestLabel, LongestConsonantRun) |it: Unary, a, _, texts| it.apply(a, texts);
-        Binary(TextEqual, StartsWith, Contains, LastLabels) |it: Binary, a, b, texts: &mut _| it.apply(a, b, texts);
+        Binary(TextEqual, StartsWith, Contains, LastLabels, PortBlock, Subscriber) |it: Binary, a, b, texts: &mut _| it.apply(a, b, texts);
     }
 }
 
@@ -85,6 +85,15 @@ pub unsafe extern "C" fn open(evaluator: &mut Evaluator, probe: usize, family: u
     unsafe {
         let (planned, state) = evaluator.lent();
         if !evaluator.records.open_at_once(planned, (probe, family, key), &mut state.tables) {
+            open_slowly(evaluator, probe);
+        }
+    }
+}
+
+/// For a probe with no sibling, whose key was not encoded ahead.
+pub unsafe extern "C" fn open_late(evaluator: &mut Evaluator, probe: usize, family: u32) {
+    unsafe {
+        if !evaluator.records.open_in_empty((probe, family), &evaluator.lent().1.tables) {
             open_slowly(evaluator, probe);
         }
     }
@@ -138,13 +147,13 @@ pub extern "C" fn send(evaluator: &mut Evaluator, part: &Part) {
 /// Gives the place for its bytes.
 pub extern "C" fn begin_part(
     evaluator: &mut Evaluator,
-    part: &Part,
+    opening: Opening,
     route: &Word,
     room: usize,
 ) -> Pen {
     let Evaluator { registers, outbox, context, .. } = evaluator;
     let (bytes, pen);
-    (bytes, context.missing) = outbox.begin(part, *route, &registers.texts);
+    (bytes, context.missing) = outbox.begin(opening, *route, &registers.texts);
     (context.update, context.update_len, pen) = bytes.lend(room);
     pen
 }

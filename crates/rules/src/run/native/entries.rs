@@ -33,8 +33,14 @@ impl<'a> Translator<'a> {
                 self.code.apply(Cmp, RAX, opened(target).plus(offset_of!(Opened, run)));
                 self.code.jump_if(Condition::EQUAL, is_open);
             }
-            let Probe { key, family, .. } = self.plan.probes[target.probe as usize];
-            let slowly = self.detour(calls::open_slowly as _, target.probe.into(), is_open);
+            let Probe { key, family, sibling, .. } = self.plan.probes[target.probe as usize];
+            let late: *const () = if sibling == target.probe {
+                calls::open_late as _
+            } else {
+                calls::open_slowly as _
+            };
+            let slowly = self.detour(late, target.probe.into(), is_open);
+            self.code.load_number(RDX, family.into());
             if key < u64::BITS {
                 let is_ahead = self.code.test_bit(context!(wanted), key as usize);
                 self.code.jump_if(!is_ahead, slowly);
@@ -43,7 +49,6 @@ impl<'a> Translator<'a> {
                     self.code.apply(And, RCX, context!(wanted));
                     self.code.count_ones(RCX);
                 }
-                self.code.load_number(RDX, family.into());
                 self.call_with(calls::open as _, target.probe.into());
             } else {
                 self.code.jump(slowly);

@@ -1,6 +1,6 @@
 //! The code of each op, and all of it for those that use no table.
 
-use super::assembler::Arithmetic::{Add, And, Cmp, Or, Sub, Xor};
+use super::assembler::Arithmetic::{Add, And, Cmp, Or, Sub, SubWithBorrow, Xor};
 use super::assembler::*;
 use super::calls;
 use super::translator::*;
@@ -148,6 +148,12 @@ impl Translator<'_> {
             (Binary::Less, _) => {
                 self.code.apply(Cmp, RAX, place(b));
                 self.code.load_truth(Condition::LESS);
+            }
+            (Binary::AddrLess, _) => {
+                self.code.load(RCX, high_half(a));
+                self.code.apply(Cmp, RAX, place(b));
+                self.code.apply(SubWithBorrow, RCX, high_half(b));
+                self.code.load_truth(Condition::BELOW);
             }
             _ => return self.compute(op, to, [a, b]),
         }

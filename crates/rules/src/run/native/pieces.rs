@@ -55,7 +55,7 @@ impl Translator<'_> {
         self.check_texts(all.clone(), LONGEST_TEXT, plainly);
         self.code.load_address(RDX, place(part.route.map_or(field::CLIENT, |it| it.register)));
         self.code.load_number(RCX, room(all, LONGEST_TEXT) as u64);
-        self.call_with(calls::begin_part as _, address(part));
+        self.call_with(calls::begin_part as _, part.opening().0);
         self.pieces(&[part.head]);
         self.code.apply_number(Cmp, context!(missing), 0);
         self.code.jump_if(Condition::EQUAL, inputs);
