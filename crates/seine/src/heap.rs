@@ -52,12 +52,15 @@ fn start_on_small_pages() {
     advise(start - start % rustix::param::page_size(), SMALL_BYTES, libc::MADV_NOHUGEPAGE);
 }
 
+fn take_huge_pages_after(bytes: usize) {
+    let from = (START.load(Relaxed) + bytes).next_multiple_of(HUGE_PAGE_BYTES);
+    advise(from, SMALL_BYTES - bytes, libc::MADV_HUGEPAGE);
+}
+
 /// The reference fills its heap densely, and its few large tables would wait for the addresses of small pages.
 /// It packs them only as the memory fills.
 pub fn fit_reference() {
-    const FIRST_BYTES: usize = 32 << 20;
-    let from = (START.load(Relaxed) + FIRST_BYTES).next_multiple_of(HUGE_PAGE_BYTES);
-    advise(from, SMALL_BYTES - FIRST_BYTES, libc::MADV_HUGEPAGE);
+    take_huge_pages_after(32 << 20);
     allocator::keep_recent_blocks();
     settle_on_huge_pages();
     watch_share_of(seine_node::memory::usable_bytes(), seine_rows::Packing::set_memory_share);
@@ -150,13 +153,15 @@ fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
     unsafe { libc::madvise(with_exposed_provenance_mut(at), bytes, size_of_pages) };
 }
 
-/// Each of many threads has a small heap, which is as sparse. With huge pages, an ingest of 500
-/// sources took four times the memory.
-pub fn expect_threads(count: usize) {
+/// Each packet goes to one of hundreds of slices, and would wait for the address of a small page. But each of many
+/// threads has a small and sparse heap: with huge pages, an ingest of 500 sources took four times the memory.
+pub fn fit_ingress(sources: usize) {
     const MANY: usize = 32;
-    if count >= MANY {
-        forgo_huge_pages();
+    if sources >= MANY {
+        return forgo_huge_pages();
     }
+    take_huge_pages_after(8 << 20);
+    allocator::keep_recent_blocks();
 }
 
 fn forgo_huge_pages() {
