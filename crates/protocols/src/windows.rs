@@ -31,9 +31,10 @@ pub(crate) fn find_window<const N: usize>(
     mut is_last: impl FnMut(usize) -> bool,
 ) -> Option<usize> {
     let last = bytes.len().checked_sub(N)?;
-    let mut padded = [0; 2 * BLOCK_BYTES];
+    let mut padded;
     let blocks = match last + 1 < BLOCK_BYTES {
         true => {
+            padded = [0; 2 * BLOCK_BYTES];
             padded[..bytes.len()].copy_from_slice(bytes);
             &padded[..BLOCK_BYTES + N - 1]
         }
@@ -54,7 +55,9 @@ fn scan<const N: usize>(
 ) -> Option<usize> {
     let windows = bytes.len() + 1 - N;
     // Hiding that they overlap makes each a plain load, and not a shuffle of another.
-    let shifted: [_; N] = std::hint::black_box(std::array::from_fn(|by| &bytes[by..]));
+    let mut shifted: [_; N] = std::hint::black_box(std::array::from_fn(|by| &bytes[by..]));
+    // With one length, they need one check.
+    shifted.iter_mut().for_each(|it| *it = &it[..windows]);
     for unseen in (0..windows).step_by(BLOCK_BYTES) {
         // The last block overlaps the one before it.
         let start = unseen.min(windows - BLOCK_BYTES);
@@ -62,19 +65,17 @@ fn scan<const N: usize>(
         for by in 0..N {
             blocks[by] = shifted[by][start..].first_chunk().expect("the last window is whole");
         }
-        let passes = |at: usize| {
+        let mut flags = [0; BLOCK_BYTES];
+        for at in 0..BLOCK_BYTES {
             let mut window = [0; N];
             (0..N).for_each(|by| window[by] = blocks[by][at]);
-            u8::from(test(window))
-        };
-        if (0..BLOCK_BYTES).fold(0, |any, at| any | passes(at)) == 0 {
-            continue;
+            flags[at] = u8::from(test(window)).wrapping_neg();
         }
-        let flags: [u8; BLOCK_BYTES] = std::array::from_fn(passes);
-        let mut places = flags.as_chunks().0.iter().rev().fold(0, |places, &eight| {
-            // Gathers the lowest bit of each byte in the highest byte.
-            places << 8 | u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56
-        }) >> (unseen - start);
+        let mut places = 0;
+        for (nth, &flags) in flags.as_chunks().0.iter().enumerate() {
+            places |= u64::from(high_bits(flags)) << (16 * nth);
+        }
+        places >>= unseen - start;
         while places != 0 {
             let place = unseen + places.trailing_zeros() as usize;
             if is_last(place) {
@@ -84,6 +85,72 @@ fn scan<const N: usize>(
         }
     }
     None
+}
+
+/// A bit for each of these bytes that passes `test`, which must have no branches.
+#[inline(always)]
+pub(crate) fn passing(bytes: &[u8; 16], test: impl Fn(u8) -> bool) -> u16 {
+    let mut flags = [0; 16];
+    for (flag, &byte) in flags.iter_mut().zip(bytes) {
+        *flag = u8::from(test(byte)).wrapping_neg();
+    }
+    high_bits(flags)
+}
+
+/// The same for the last few of any bytes, in the form of their places.
+#[inline(always)]
+pub(crate) fn passing_of_last<const N: usize>(
+    bytes: &[u8],
+    test: impl Fn(u8) -> bool,
+) -> impl Iterator<Item = usize> {
+    let mut padded;
+    let last = match bytes.last_chunk() {
+        Some(last) => last,
+        None => {
+            padded = [0; 16];
+            padded[16 - bytes.len()..].copy_from_slice(bytes);
+            &padded
+        }
+    };
+    let count = bytes.len().min(N);
+    let (mut bits, from) = (u32::from(passing(last, test)) >> (16 - count), bytes.len() - count);
+    std::iter::from_fn(move || {
+        let at = from + std::num::NonZero::new(bits)?.trailing_zeros() as usize;
+        bits &= bits - 1;
+        Some(at)
+    })
+}
+
+#[inline(always)]
+fn high_bits(bytes: [u8; 16]) -> u16 {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every such processor has SSE2, and the load takes just these bytes.
+    unsafe {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8};
+        _mm_movemask_epi8(_mm_loadu_si128(bytes.as_ptr().cast())) as u16
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    high_bits_plainly(bytes)
+}
+
+#[cfg(any(test, not(target_arch = "x86_64")))]
+#[inline(always)]
+fn high_bits_plainly(bytes: [u8; 16]) -> u16 {
+    // The product gathers them in its highest byte.
+    let of = |word: u64| (word & 0x8080_8080_8080_8080).wrapping_mul(0x0002_0408_1020_4081) >> 56;
+    let both = u128::from_le_bytes(bytes);
+    (of(both as u64) | of((both >> 64) as u64) << 8) as u16
+}
+
+#[test]
+fn bits_stand_for_the_bytes_that_pass() {
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for len in (0..3000).map(|nth| nth % 30) {
+        let bytes = Vec::from_iter((0..len).map(|_| rng.u8(..)));
+        let plain = (bytes.len().saturating_sub(6)..len).filter(|&at| bytes[at] < 99);
+        assert!(passing_of_last::<6>(&bytes, |byte| byte < 99).eq(plain), "{bytes:?}");
+        bytes.first_chunk().inspect(|&&it| assert_eq!(high_bits(it), high_bits_plainly(it)));
+    }
 }
 
 #[test]

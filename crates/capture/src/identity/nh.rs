@@ -38,7 +38,7 @@ pub fn nh(Keys([last_key, keys @ ..]): &Keys, bytes: &[u8]) -> u64 {
         select_unpredictable(stripes.is_empty(), nothing.as_flattened(), stripes.as_flattened());
     let first = products(first.first_chunk().expect("both have a stripe"), &keys[0]);
     sums = std::array::from_fn(|at| sums[at].wrapping_add(first[at]));
-    for (stripe, key) in stripes.iter().zip(keys).skip(1) {
+    for (stripe, key) in stripes.get(1..).unwrap_or_default().iter().zip(&keys[1..]) {
         // Or else the compiler vectorises across stripes, with gathers.
         std::hint::black_box(());
         let products = products(stripe, key);
