@@ -1,6 +1,7 @@
 //! Splits a stream into lines, and holds only the useful start of an unfinished one.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use regex_automata::Anchored;
 use regex_automata::dfa::{Automaton, StartKind, dense};
@@ -9,7 +10,7 @@ use regex_automata::util::syntax;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::FIRST_TELNET_COMMAND;
-use crate::windows::find_window;
+use crate::windows::{find_window, passing};
 
 /// No reader looks further into a line than this.
 const MAX_LINE_BYTES: usize = 1024;
@@ -96,13 +97,8 @@ pub(crate) fn is_blank(byte: u8) -> bool {
 pub(crate) fn run_of(bytes: &[u8], test: impl Fn(u8) -> bool) -> usize {
     let (blocks, rest) = bytes.as_chunks::<16>();
     for (nth, block) in blocks.iter().enumerate() {
-        let mut marks = [0u8; 16];
-        marks
-            .iter_mut()
-            .zip(block)
-            .for_each(|(mark, &byte)| *mark = u8::from(!test(byte)).wrapping_neg());
-        if let marks @ 1.. = u128::from_le_bytes(marks) {
-            return nth * 16 + marks.trailing_zeros() as usize / 8;
+        if let marks @ 1.. = passing(block, |byte| !test(byte)) {
+            return nth * 16 + marks.trailing_zeros() as usize;
         }
     }
     blocks.len() * 16 + rest.iter().take_while(|&&byte| test(byte)).count()
@@ -219,6 +215,27 @@ impl LaterLines {
         };
         let fits = |end: usize| self.fits(&bytes[end + 1..]) && test(&bytes[end + 1..]);
         find_window(bytes, may_start, fits).map(|end| end + 1)
+    }
+
+    /// Which values a line's first bytes can have if it starts so, place by place. There is one answer for each way to begin.
+    pub fn beginnings<const N: usize>(&self) -> Vec<[[bool; 256]; N]> {
+        let next = |state, byte| match self.starts.is_match_state(state) {
+            true => Some(state),
+            false => Some(self.starts.next_state(state, byte))
+                .filter(|&next| !self.starts.is_dead_state(next)),
+        };
+        let ways = BTreeSet::from_iter((0..=u8::MAX).filter_map(|it| next(self.first_state, it)));
+        Vec::from_iter(ways.into_iter().map(|way| {
+            let mut states = BTreeSet::from([self.first_state]);
+            std::array::from_fn(|at| {
+                let before = std::mem::take(&mut states);
+                std::array::from_fn(|byte| {
+                    let after = before.iter().filter_map(|&state| next(state, byte as u8));
+                    let after = after.filter(|&state| at > 0 || state == way);
+                    after.map(|state| states.insert(state)).count() > 0
+                })
+            })
+        }))
     }
 
     /// Whether a line starts so.

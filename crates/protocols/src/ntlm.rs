@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::excerpt::{copy, from_utf16, little_endian};
 use crate::protocol::{MAX_USER_BYTES, cut_user};
 use crate::thinning::Scan;
+use crate::windows::passing_of_last;
 
 const SIGNATURE_AND_TYPE: &[u8] = b"NTLMSSP\0\x03\0\0\0";
 /// The length and place of the user name, and the first byte of the flags.
@@ -22,9 +23,10 @@ pub(crate) fn is_in(scan: &Scan) -> bool {
 
 /// How many of a segment's last bytes could begin such a message.
 pub(crate) fn begun_bytes(segment: &[u8]) -> usize {
-    let tail = &segment[segment.len().saturating_sub(SIGNATURE_AND_TYPE.len())..];
-    let start = tail.iter().rposition(|&byte| byte == SIGNATURE_AND_TYPE[0]);
-    start.filter(|&at| SIGNATURE_AND_TYPE.starts_with(&tail[at..])).map_or(0, |at| tail.len() - at)
+    let is_first = |byte| byte == SIGNATURE_AND_TYPE[0];
+    let start = passing_of_last::<{ SIGNATURE_AND_TYPE.len() }>(segment, is_first).last();
+    let begun = start.map_or(&[][..], |at| &segment[at..]);
+    if !begun.is_empty() && SIGNATURE_AND_TYPE.starts_with(begun) { begun.len() } else { 0 }
 }
 
 /// Reads bytes as they pass, and holds nothing of the response to the challenge.

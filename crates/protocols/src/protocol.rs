@@ -48,8 +48,10 @@ pub(crate) struct Tcp {
     /// The same of any other segment, wherever in a stream that lies. Most are of transfers, so it must be quick
     /// and pick next to nothing of those.
     pub keep_text: Option<fn(&Scan, &mut Kept)>,
-    /// Where that looks, beside the segment's line ends.
+    /// Where that looks.
     pub marks: &'static [Mark],
+    /// The line ends at which it looks too, by the byte before each and the three after it.
+    pub line_marks: &'static [Mark],
     /// As that, but only of the segments that have two zeros in a row. Few of ciphertext have.
     pub keep_headers: Option<Pick>,
     /// Whether a segment holds a verdict anywhere, where replies name their requests. Its picks keep all of those.
@@ -73,6 +75,7 @@ impl Tcp {
         keep: |_, kept| kept.all(),
         keep_text: None,
         marks: &[],
+        line_marks: &[],
         keep_headers: None,
         shows_verdict: |_| false,
         sends_filler: false,

@@ -50,6 +50,7 @@ impl Http {
             keep: |_, _| {},
             keep_text: Some(thinning::keep),
             marks: thinning::MARKS,
+            line_marks: thinning::LINE_MARKS,
             ..Tcp::TEXT
         }),
         udp: None,

@@ -13,6 +13,7 @@ use super::syntax::{
 };
 use crate::lines::{after, run_of};
 use crate::thinning::{Kept, LINE_START_BYTES, Mark, Scan, capped, is_control, run};
+use crate::windows::passing_of_last;
 
 /// The bit that puts a letter in lower case.
 const LOWER_CASE: u8 = 0x20;
@@ -25,11 +26,20 @@ pub(super) const MARKS: &[Mark] = &[
     [b"ea", b"acl", b"dte", b" \t="],
 ];
 
+pub(super) const LINE_MARKS: &[Mark] = &[
+    [b"", b"\r\n", b"", b""],
+    // The name of a header, in which returns do not count.
+    [b"", b"ctap", b"oru\r", b"natoru\r"],
+    [b"", b"h", b"o", b"s"],
+    // A chunk's size.
+    [b"", b"0123456789abcdef", b" \t\r\n;", b""],
+    [b"", b"0123456789abcdef", b"0123456789abcdef", b"0123456789abcdef \t\r\n;"],
+];
+
 #[inline]
 pub(super) fn keep(scan: &Scan, kept: &mut Kept) {
     let (segment, end) = (scan.bytes, scan.bytes.len());
-    let mut from =
-        scan.line_ends().next().map_or(0, |first| keep_first_folds(segment, first, kept));
+    let mut from = scan.first_line_end.map_or(0, |first| keep_first_folds(segment, first, kept));
     for at in scan.line_ends() {
         if at >= from && (at + 2 >= end || could_begin_line(segment[at + 1])) {
             from = keep_lines_after(segment, at, kept);
@@ -48,7 +58,8 @@ pub(super) fn keep(scan: &Scan, kept: &mut Kept) {
             _ => {}
         }
     }
-    for at in end.saturating_sub(STALE_NAME_BYTES)..end {
+    let may_start = |byte| (byte == VERSION[0]) | (byte | LOWER_CASE == STALE[0]);
+    for at in passing_of_last::<STALE_NAME_BYTES>(segment, may_start) {
         keep_status_at(segment, at, kept);
         keep_stale_at(segment, at, kept);
     }

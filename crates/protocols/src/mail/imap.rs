@@ -31,6 +31,7 @@ impl Imap {
             serves_files: true,
             keep_text: Some(super::thinning::keep),
             marks: super::thinning::MARKS,
+            line_marks: super::thinning::LINE_MARKS,
             ..Tcp::TEXT
         }),
         udp: None,

@@ -13,6 +13,9 @@ pub(super) const MARKS: &[Mark] = &[
     [b" \t", b"on", b"ko", b" \t\r\n\x0b\x0c"],
 ];
 
+/// The end of a line that announces a literal.
+pub(super) const LINE_MARKS: &[Mark] = &[[b"}\r", b"", b"", b""]];
+
 /// Keeps what announces a literal, and all of a segment with a login or a status of IMAP, whatever its tag, or with
 /// an AUTH, which may follow a chunk at once.
 #[inline]

@@ -4,6 +4,7 @@ use super::{Kept, Scan, is_control};
 use crate::commands::FIRST_TELNET_COMMAND;
 use crate::lines::{is_blank, is_graphic, run_of};
 use crate::probe::PROBE_BYTES;
+use crate::windows::{passing, passing_of_last};
 
 /// That of the name in a TLS hello, which is the longest that a pick looks for.
 const HEADER_BYTES: usize = 9;
@@ -27,16 +28,15 @@ pub(super) fn keep_headers(payload: &[u8], is_known: bool, kept: &mut Kept) {
         _ => 0,
     };
     kept.add(0..HEADER_BYTES + name_bytes % MAX_LINE_BYTES);
-    let tail = payload.len().saturating_sub(HEADER_BYTES - 1);
-    if let Some(zero) = payload[tail..].iter().position(|&byte| byte == 0) {
-        kept.add(tail + zero..payload.len());
+    if let Some(zero) = passing_of_last::<{ HEADER_BYTES - 1 }>(payload, |byte| byte == 0).next() {
+        kept.add(zero..payload.len());
     }
 }
 
 /// Keeps the first and the last line end, and the text that the edges cut. A start that `is_known` finishes no line.
 #[inline]
 pub(super) fn keep_lines(scan: &Scan, is_known: bool, kept: &mut Kept) {
-    let (payload, first_end) = (scan.bytes, scan.line_ends().next());
+    let (payload, first_end) = (scan.bytes, scan.first_line_end);
     let line = &payload[..first_end.unwrap_or(payload.len())];
     // Lines of text in a transfer seldom end as those of a head do, and are long too.
     let is_whole = first_end.is_some()
@@ -48,7 +48,7 @@ pub(super) fn keep_lines(scan: &Scan, is_known: bool, kept: &mut Kept) {
         false => 0..capped(line, LINE_START_BYTES),
     });
     let Some(first_end) = first_end else { return };
-    let last_end = scan.line_ends().next_back().unwrap_or(first_end);
+    let last_end = scan.last_line_end.unwrap_or(first_end);
     kept.add(first_end - usize::from(line.ends_with(b"\r"))..first_end + 1);
     let line = &payload[last_end + 1..];
     let is_prompt = matches!(line.trim_ascii_end().last(), Some(b':' | b'>' | b'#' | b'$'));
@@ -62,7 +62,7 @@ pub(super) fn keep_lines(scan: &Scan, is_known: bool, kept: &mut Kept) {
 pub(super) fn keep_cut_words(scan: &Scan, kept: &mut Kept) {
     let payload = scan.bytes;
     kept.add(0..capped(payload, LINE_START_BYTES));
-    let Some(last_end) = scan.line_ends().next_back() else { return };
+    let Some(last_end) = scan.last_line_end else { return };
     let line = &payload[last_end + 1..];
     let start = &line[..capped(line, NAME_BYTES)];
     if start.last().is_none_or(|&byte| !ends_text(byte)) {
@@ -102,7 +102,15 @@ fn text_bytes(bytes: &[u8]) -> usize {
 /// How far `line` goes until it has had `limit` bytes of text, or ends with a byte that is none. Blanks,
 /// Telnet's commands and leading zeros do not count, so that no padding hides a word.
 #[inline]
-pub(crate) fn capped(line: &[u8], mut limit: usize) -> usize {
+pub(crate) fn capped(line: &[u8], limit: usize) -> usize {
+    // In noise such a byte comes at once.
+    match line.first_chunk().map(|start| passing(start, ends_text)) {
+        Some(ends @ 1..) if limit >= 16 => ends.trailing_zeros() as usize + 1,
+        _ => capped_plainly(line, limit),
+    }
+}
+
+fn capped_plainly(line: &[u8], mut limit: usize) -> usize {
     let mut is_leading = true;
     for (at, &byte) in line.iter().enumerate() {
         is_leading = is_blank(byte) | matches!(byte, b':' | b'+') | is_leading & (byte == b'0');
@@ -112,4 +120,14 @@ pub(crate) fn capped(line: &[u8], mut limit: usize) -> usize {
         }
     }
     line.len()
+}
+
+#[test]
+fn a_line_is_capped_alike_either_way() {
+    let (values, rng) = (b"aaaaaaaaaaaaaaaa0 :\r\x01\x90\xf1", &mut fastrand::Rng::with_seed(1));
+    for _ in 0..20_000 {
+        let line = Vec::from_iter((0..rng.u8(..50)).map(|_| values[rng.usize(..values.len())]));
+        let limit = rng.usize(1..40);
+        assert_eq!(capped(&line, limit), capped_plainly(&line, limit), "{line:?} {limit}");
+    }
 }

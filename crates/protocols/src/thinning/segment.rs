@@ -236,16 +236,18 @@ fn starts_reply(payload: &[u8]) -> bool {
     matches!(payload, [b'1'..=b'5', b'0'..=b'5', b'0'..=b'9', b'-', b' '..=b'/' | b':'..=b'~', ..])
 }
 
-/// Whether a line after its first starts as one does in or around a login, in a protocol that needs every byte.
-#[inline]
-fn has_login_line(scan: &Scan) -> bool {
+/// Those that start as one does in or around a login, in a protocol that needs every byte.
+pub(super) static LOGIN_LINES: LazyLock<LaterLines> = LazyLock::new(|| {
     const COMMANDS: &str = r"%(_%)*(U%S%E%R|P%A%S%S|A%P%O%P|A%U%T%H|BDAT|EHLO|HELO|STARTTLS|STLS|NOOP|CAPA)%\s|DATA\r?\n";
     const REPLIES: &str = r"(2[1235]|33|53)\d[ -]|\+OK|-ERR|-WRONGPASS|-NOAUTH";
     const SIP: &str = r"CSEQ_*:|CALL-ID_*:|(WWW-|PROXY-)?AUTH(ORIZATION|ENTICATE)_*:_*DIGEST";
     const TELNET: &str = "LAST LOGIN|LOGIN INCORRECT|WELCOME";
     const END_OF_MAIL: &str = r"\.\r?\n";
-    static LINE: LazyLock<LaterLines> = LazyLock::new(|| {
-        LaterLines::new(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
-    });
-    scan.line_ends().any(|end| LINE.fits(&scan.bytes[end + 1..]))
+    LaterLines::new(&[COMMANDS, REPLIES, SIP, TELNET, END_OF_MAIL, crate::redis::LOGIN_LINE])
+});
+
+/// Whether a line after its first is one of those.
+#[inline]
+fn has_login_line(scan: &Scan) -> bool {
+    scan.line_ends().any(|end| LOGIN_LINES.fits(&scan.bytes[end + 1..]))
 }
