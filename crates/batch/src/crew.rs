@@ -163,7 +163,9 @@ impl Part {
                         (&self.drafts.spill, Draft { at: spill.len(), ..*draft });
                     spill.copy(&own.padded()[draft.at as usize..], draft.bytes as usize);
                     if draft.gauge_bytes > 0 {
-                        moved.set_gauge(spill, |out| out.extend_from_slice(draft.gauge(own)));
+                        moved.set_gauge(spill, |out| {
+                            out.extend_from_slice(draft.spilled_gauge(own))
+                        });
                     }
                     drafts.push(moved);
                 }

@@ -6,7 +6,7 @@ use seine_model::{
     BURST, Column, Fingerprint, Packet, Places, Stamp, folded_multiply_in_vectors, places, proto,
     with_wide_vectors,
 };
-use seine_protocols::{Thinner, put_gauge};
+use seine_protocols::{Thinner, gauge_burst, put_gauge};
 
 use crate::checksum;
 use crate::draft::{Draft, Drafter, Head};
@@ -38,6 +38,7 @@ struct Tuples {
     /// From the low end: the ports, the fingerprint, and the bytes of the bare record.
     rests: Column,
     heads: Column,
+    gauges: Column,
 }
 
 /// The plain frames that must be taken one by one. Those of a kind take the same branches, so they go together.
@@ -45,6 +46,8 @@ pub(crate) struct Caught {
     with_data: Places,
     without_data: Places,
     others: Places,
+    /// Their gauges may have notes.
+    noted: Places,
 }
 
 impl Default for Drafts {
@@ -68,7 +71,8 @@ impl Drafts {
 impl Default for Desk {
     fn default() -> Self {
         const ZEROS: Column = [0; BURST];
-        let tuples = Box::new(Tuples { addresses: [ZEROS; _], rests: ZEROS, heads: ZEROS });
+        let tuples =
+            Box::new(Tuples { addresses: [ZEROS; _], rests: ZEROS, heads: ZEROS, gauges: ZEROS });
         Self { headers: Headers::new(), tuples, thinner: Thinner::default(), checksum: 0 }
     }
 }
@@ -99,11 +103,15 @@ impl Desk {
             #[inline(always)]
             || {
                 let with_tails = self.find_tuples(drafter, frames.len()) & self.headers.plain;
+                let noted = match drafter.has_gauges {
+                    true => gauge_burst(&self.headers, frames, &mut self.tuples.gauges),
+                    false => Places::default(),
+                };
                 self.spill_tuples(drafts);
                 let [with_data, without_data, datagrams] =
                     drafter.sieve.sift(&drafter.readers, &self.headers, frames);
                 let others = datagrams | (with_tails - with_data - without_data);
-                Caught { with_data, without_data, others }
+                Caught { with_data, without_data, others, noted }
             },
         )
     }
@@ -146,8 +154,8 @@ impl Desk {
             rows[place][..8].copy_from_slice(&tuples.addresses[0][place].to_le_bytes());
             rows[place][8..].copy_from_slice(&rest.to_le_bytes());
             let (at, bytes) = ((place * ROW_BYTES) as u32, (rest >> 48) as u32);
-            let head = Head::unpacked(tuples.heads[place]);
-            all[place] = Draft { time, tie, at, bytes, head, gauge_bytes: 0, gauge_at: 0 };
+            let (head, gauge) = (Head::unpacked(tuples.heads[place]), tuples.gauges[place] as u32);
+            all[place] = Draft { time, tie, at, bytes, head, gauge_bytes: 0, gauge };
         }
         let wide = Places::that(
             *len,
@@ -172,7 +180,7 @@ impl Desk {
     pub fn complete(
         &mut self,
         drafter: &Drafter,
-        Caught { with_data, without_data, others }: Caught,
+        Caught { with_data, without_data, others, noted }: Caught,
         frames: &[Frame],
         Drafts { all, spill, .. }: &mut Drafts,
     ) -> Places {
@@ -194,13 +202,11 @@ impl Desk {
         fill_in!(without_data, proto: proto::TCP, len: 0, payload: &[],);
         fill_in!(others,);
         fill_in!(with_data, proto: proto::TCP,);
-        if drafter.has_gauges {
-            for place in headers.plain {
-                // An Initial of QUIC may have got one with its body.
-                if all[place].gauge_bytes == 0 {
-                    let packet = &headers.packet(place, &frames[place]);
-                    all[place].set_gauge(spill, |out| put_gauge(packet, out));
-                }
+        for place in noted {
+            // An Initial of QUIC may have got one with its body.
+            if all[place].gauge_bytes == 0 {
+                let packet = &headers.packet(place, &frames[place]);
+                all[place].set_gauge(spill, |out| put_gauge(packet, out));
             }
         }
         Places::all(frames.len()) - headers.plain

@@ -5,8 +5,11 @@
 //! ```
 
 use bytes::Bytes;
-use seine_model::{Gauge, Gauges, prefetch, put_varint, take_varint};
+use seine_model::{Gauge, Gauges, prefetch, prefetch_to_write, put_varint, take_varint};
 
+use crate::draft::Draft;
+use crate::format::kind;
+use crate::spill::Spill;
 use crate::{Cursor, Record};
 
 /// In the place of a version.
@@ -28,17 +31,27 @@ impl Gauging {
         Box::new(Self { by_shard, bytes: 0, began_late })
     }
 
-    /// All of a shard's packets must come in their order. One whose gauge is not known has no bytes.
+    /// Starts loading the places of their gauges.
     #[inline(always)]
-    pub fn put(&mut self, shard: u16, gauge: &[u8]) {
-        let gauges = &mut self.by_shard[usize::from(shard)];
-        // A copy of a fixed size needs no call.
-        let (word, note) = gauge.split_first_chunk().unwrap_or((&[0; Gauge::LEAST_BYTES], &[]));
-        gauges.extend_from_slice(word);
-        if !note.is_empty() {
-            gauges.extend_from_slice(note);
+    pub fn prefetch(&self, drafts: &[Draft]) {
+        for gauges in drafts.iter().filter_map(|it| self.by_shard.get(usize::from(it.head.shard))) {
+            prefetch_to_write(gauges.as_ptr_range().end);
         }
-        self.bytes += word.len() + note.len();
+    }
+
+    /// All of a shard's packets must come in their order.
+    #[inline(always)]
+    pub fn put(&mut self, drafts: &[Draft], spill: &Spill) {
+        let (by_shard, mut bytes) = (&mut self.by_shard[..], self.bytes);
+        for draft in drafts.iter().filter(|it| it.head.kind != kind::NO_PACKET) {
+            let gauges = &mut by_shard[usize::from(draft.head.shard)];
+            match draft.gauge_bytes {
+                0 => gauges.extend_from_slice(&draft.gauge.to_le_bytes()),
+                _ => gauges.extend_from_slice(draft.spilled_gauge(spill)),
+            }
+            bytes += Gauge::LEAST_BYTES.max(draft.gauge_bytes.into());
+        }
+        self.bytes = bytes;
     }
 
     /// Moves a shard's gauges to where its slice is about to follow.

@@ -83,10 +83,6 @@ impl Slices {
     /// Meanwhile it starts loading a burst of `later` frames, since loads that are asked for all at once
     /// get dropped.
     pub fn put(&mut self, drafts: &[Draft], spill: &Spill, later: &[Frame]) {
-        if let Some(gauging) = &mut self.gauging {
-            let with_packets = drafts.iter().filter(|it| it.head.kind != kind::NO_PACKET);
-            with_packets.for_each(|draft| gauging.put(draft.head.shard, draft.gauge(spill)));
-        }
         later.iter().take(BURST).skip(drafts.len()).for_each(Frame::prefetch);
         with_wide_vectors(
             #[inline(always)]
@@ -94,7 +90,13 @@ impl Slices {
                 let mut bursts = drafts.chunks(BURST).peekable();
                 while let Some(burst) = bursts.next() {
                     self.prefetch(bursts.peek().copied().unwrap_or_default());
+                    if let Some(gauging) = &self.gauging {
+                        gauging.prefetch(burst);
+                    }
                     self.put_burst(burst, spill.padded(), later);
+                    if let Some(gauging) = &mut self.gauging {
+                        gauging.put(burst, spill);
+                    }
                 }
             },
         );

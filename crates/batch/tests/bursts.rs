@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use seine_batch::{Encoder, Sharder};
 use seine_capture::{Frame, Frames, Next, Source, Zones};
-use seine_model::Needs;
+use seine_model::{EventKind, Needs};
 use seine_rules::{Program, RuleSet};
 use seine_trace::Spec;
 
@@ -28,6 +28,9 @@ fn capture(spec: &str, rng: &mut Rng) -> Vec<(u64, Vec<u8>, u32)> {
 fn bursts_of_any_length_write_the_same_batches() {
     let builtin = Program::shared(&RuleSet::builtin()).unwrap().needs().clone();
     let with_lengths = Needs { lengths: true, ..builtin.clone() };
+    let with_history = Needs { history: true, ..builtin.clone() };
+    let mut with_names = with_history.clone();
+    with_names.events.extend([EventKind::TlsHello, EventKind::QuicHello]);
     let cases = [
         ("rate=60k,carrier", Zones::None, &builtin),
         ("rate=60k,carrier,midstream", Zones::None, &builtin),
@@ -36,8 +39,10 @@ fn bursts_of_any_length_write_the_same_batches() {
         ("rate=20k,cut,encap=vxlan", Zones::Tunnel, &builtin),
         ("rate=20k,encap=vlan", Zones::None, &with_lengths),
         ("rate=20k,encap=mpls", Zones::Both, &Needs::default()),
+        ("rate=30k,today,sealed", Zones::None, &with_history),
+        ("rate=30k,today,sealed", Zones::None, &with_names),
     ];
-    for (seed, (spec, zones, needs)) in (0..).zip(cases.iter().cycle().take(14)) {
+    for (seed, (spec, zones, needs)) in (0..).zip(cases.iter().cycle().take(2 * cases.len())) {
         let mut rng = Rng::with_seed(seed);
         let seconds = if spec.contains("seconds") { "" } else { ",seconds=2" };
         let captured = capture(&format!("seed={seed},{spec}{seconds}"), &mut rng);

@@ -192,11 +192,21 @@ impl Headers {
 
     #[inline(always)]
     pub fn packet<'a>(&self, place: usize, frame: &Frame<'a>) -> Packet<'a> {
-        let Header { src, dst, ports, zone, proto, flags, len } = self.header(place);
-        let Small { ttl, transport_at, payload_at, .. } = Small::of(self.small[place]);
-        let is_tcp = proto == proto::TCP;
+        let Small { proto, transport_at, payload_at, .. } = Small::of(self.small[place]);
         let header_end = frame.data.len().min(payload_at.into());
-        let header_start = select(is_tcp, transport_at.into(), header_end);
+        let header_start = select(proto == proto::TCP, transport_at.into(), header_end);
+        Packet {
+            tcp_header: TcpHeader::Raw(&frame.data[header_start.min(header_end)..header_end]),
+            payload: self.payload(place, frame),
+            ..self.packet_without_bytes(place)
+        }
+    }
+
+    #[inline(always)]
+    pub fn packet_without_bytes(&self, place: usize) -> Packet<'static> {
+        let Header { src, dst, ports, zone, proto, flags, len } = self.header(place);
+        let Small { ttl, payload_at, .. } = Small::of(self.small[place]);
+        let is_tcp = proto == proto::TCP;
         Packet {
             stamp: self.stamp(place),
             src: Addr::from_halves(src),
@@ -208,10 +218,8 @@ impl Headers {
             flags,
             seq: select(is_tcp, self.ports_and_seq[place] as u32, 0),
             ttl,
-            tcp_header: TcpHeader::Raw(&frame.data[header_start.min(header_end)..header_end]),
             birthmark: Birthmark::of_ip(ip_id(self.ip[0][place])),
             len,
-            payload: self.payload(place, frame),
             fingerprint: self.fingerprint(place),
             ip_len: len + u32::from(payload_at.wrapping_sub(self.ip_at[place] as u8)),
             ..Packet::default()

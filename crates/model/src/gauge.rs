@@ -63,11 +63,17 @@ pub struct Gauges {
 impl Gauge {
     pub const LEAST_BYTES: usize = 4;
 
+    /// All of a packet's, unless that has a note or its length needs one.
+    #[inline(always)]
+    pub fn word_of(packet: &Packet) -> u32 {
+        let len = if packet.seen_bytes.is_some() { AGAIN } else { packet.ip_len as u16 };
+        u32::from(len) | u32::from(packet.ttl & 7) << HOP_AT | hash(packet) << HASH_AT
+    }
+
     /// Writes a packet's.
     #[inline(always)]
     pub fn put(packet: &Packet, note: Option<Note>, out: &mut Vec<u8>) {
-        let len = if packet.seen_bytes.is_some() { AGAIN } else { packet.ip_len as u16 };
-        let word = u32::from(len) | u32::from(packet.ttl & 7) << HOP_AT | hash(packet) << HASH_AT;
+        let word = Self::word_of(packet);
         let is_long = packet.ip_len > u16::MAX.into() && packet.seen_bytes.is_none();
         match if is_long { Some(Note::Length(packet.ip_len)) } else { note } {
             None => out.extend_from_slice(&word.to_le_bytes()),

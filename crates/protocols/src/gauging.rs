@@ -3,8 +3,8 @@
 
 use std::hint::select_unpredictable;
 
-use seine_decode::transport;
-use seine_model::{Gauge, Note, Opening, Packet, proto};
+use seine_decode::{Frame, Headers, transport};
+use seine_model::{Column, Gauge, Note, Opening, Packet, Places, places, proto};
 
 use crate::{Excerpt, dns, http, is_download, quic, tls};
 
@@ -15,22 +15,65 @@ const FULL_BYTES: usize = 1200;
 
 #[inline(always)]
 pub fn put_gauge(packet: &Packet, out: &mut Vec<u8>) {
-    let start = *packet.payload.first_chunk().unwrap_or(&[0; 3]);
-    let is_text = start.iter().fold(true, |all, byte| all & byte.is_ascii_uppercase());
-    let is_hello = (start[0] == 22) & (start[1] == 3);
-    let may_go_on =
-        !packet.payload.is_empty() & (start != [23, 3, 3]) & (packet.src_port != HTTPS_PORT);
-    let is_tcp = packet.proto == proto::TCP;
-    let is_dns = (packet.dst_port == DNS_PORT) | (packet.src_port == DNS_PORT);
-    let may_be_initial = (packet.payload.len() >= FULL_BYTES) & quic::may_start(start[0]);
-    let may_have_name =
-        select_unpredictable(is_tcp, is_text | is_hello | may_go_on, may_be_initial);
-    if is_dns | packet.fragment.is_some() | may_have_name {
+    if packet.fragment.is_some() | may_show_name(packet) {
         // A copy, or every packet would be built in memory for the sake of these few.
         put_noted(&{ *packet }, out)
     } else {
         Gauge::put(packet, None, out)
     }
+}
+
+/// Gives each plain frame of a burst its gauge's word, and says for which [`put_gauge`] may write more.
+#[inline(always)]
+pub fn gauge_burst(headers: &Headers, frames: &[Frame], words: &mut Column) -> Places {
+    for place in places(frames.len()) {
+        words[place] = Gauge::word_of(&headers.packet_without_bytes(place)).into();
+    }
+    macro_rules! those {
+        ($packet:ident, $test:expr) => {
+            headers.plain
+                & Places::that(
+                    frames.len(),
+                    #[inline(always)]
+                    |place| {
+                        let $packet = headers.packet_without_bytes(place);
+                        $test
+                    },
+                )
+        };
+    }
+    let is_full = |packet: &Packet| packet.len >= FULL_BYTES as u32;
+    let mut noted = those!(it, is_dns(&it) | (it.ip_len > u16::MAX.into()));
+    let segments = those!(it, (it.proto == proto::TCP) & (it.len > 0));
+    let datagrams = those!(it, (it.proto == proto::UDP) & is_full(&it));
+    let packet = |place: usize, proto| {
+        let payload = headers.payload(place, &frames[place]);
+        Packet { proto, payload, ..headers.packet_without_bytes(place) }
+    };
+    for place in segments {
+        noted.add_if(place, may_show_name(&packet(place, proto::TCP)));
+    }
+    for place in datagrams {
+        noted.add_if(place, may_show_name(&packet(place, proto::UDP)));
+    }
+    noted
+}
+
+#[inline(always)]
+fn is_dns(packet: &Packet) -> bool {
+    (packet.dst_port == DNS_PORT) | (packet.src_port == DNS_PORT)
+}
+
+#[inline(always)]
+fn may_show_name(packet: &Packet) -> bool {
+    let start = *packet.payload.first_chunk().unwrap_or(&[0; 3]);
+    let is_text = start.iter().fold(true, |all, byte| all & byte.is_ascii_uppercase());
+    let is_hello = (start[0] == 22) & (start[1] == 3);
+    let may_go_on =
+        !packet.payload.is_empty() & (start != [23, 3, 3]) & (packet.src_port != HTTPS_PORT);
+    let may_be_initial = (packet.payload.len() >= FULL_BYTES) & quic::may_start(start[0]);
+    let is_tcp = packet.proto == proto::TCP;
+    is_dns(packet) | select_unpredictable(is_tcp, is_text | is_hello | may_go_on, may_be_initial)
 }
 
 /// The same for an Initial that thinning has opened.
