@@ -7,8 +7,8 @@ use aes::Aes128Dec;
 use aes::cipher::{BlockDecrypt, KeyInit};
 use ring::aead::quic::{AES_128, HeaderProtectionKey};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use ring::hkdf::{HKDF_SHA256, KeyType, Okm, Prk, Salt};
 
+use super::secret::Secret;
 use crate::lines::run_of;
 use crate::protocol::short_hash;
 
@@ -18,6 +18,7 @@ const MAX_ID_BYTES: usize = 20;
 const MAX_NUMBER_BYTES: usize = 4;
 /// Of a key, a tag and a block of AES.
 const BLOCK_BYTES: usize = 16;
+const SECRET_BYTES: usize = 32;
 
 const PADDING: u64 = 0;
 const PING: u64 = 1;
@@ -38,7 +39,7 @@ pub(super) enum Version {
 }
 
 /// In the order of the versions.
-static SALTS: LazyLock<[Salt; 8]> = LazyLock::new(|| {
+static SALTS: LazyLock<[Secret; 8]> = LazyLock::new(|| {
     [
         b"\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a",
         b"\x0d\xed\xe3\xde\xf7\x00\xa6\xdb\x81\x93\x81\xbe\x6e\x26\x9d\xcb\xf9\xbd\x2e\xd9",
@@ -49,7 +50,7 @@ static SALTS: LazyLock<[Salt; 8]> = LazyLock::new(|| {
         b"\x7f\xf5\x79\xe5\xac\xd0\x72\x91\x55\x80\x30\x4c\x43\xa2\x36\x7c\x60\x48\x83\x10",
         b"\x7a\x4e\xde\xf4\xe7\xcc\xee\x5f\xa4\x50\x6c\x19\x12\x4f\xc8\xcc\xda\x6e\x03\x3d",
     ]
-    .map(|salt| Salt::new(HKDF_SHA256, salt))
+    .map(|salt| Secret::new(salt))
 });
 
 impl Version {
@@ -92,6 +93,8 @@ pub(super) struct Run<'a> {
     pub bytes: &'a [u8],
 }
 
+/// Its room serves one datagram after another.
+#[derive(Default)]
 pub(super) struct Opened {
     /// A hash of the connection's ID.
     pub id: u16,
@@ -100,6 +103,9 @@ pub(super) struct Opened {
     /// Each run's start in the stream, and its place among the bytes.
     runs: Vec<(usize, Range<usize>)>,
     bytes: Vec<u8>,
+    /// The opened packets, and the frames in them.
+    packets: Vec<u8>,
+    frames: Vec<Frame>,
 }
 
 impl Opened {
@@ -133,42 +139,34 @@ pub(super) struct Effort {
 }
 
 /// Opens the Initials of a datagram, as far as the ID in its first header is the one that their keys come from.
-pub(super) fn open(datagram: &[u8], mut left: Effort) -> Option<Opened> {
+pub(super) fn open(datagram: &[u8], mut left: Effort, into: &mut Opened) -> Option<()> {
     let version = Version::of_initial(datagram)?;
     let id = Header::read(version, datagram)?.id;
-    let secret = SALTS[version as usize].extract(id);
-    let secret = expand(&secret, [b"client ", b"in"], HKDF_SHA256, |okm| Some(Prk::from(okm)))?;
-    let mut keys = Keys::new(version, secret)?;
-    let (mut opened, mut frames) = (Vec::new(), Vec::with_capacity(32));
-    let (mut at, mut is_whole) = (0, true);
+    let mut keys = Keys::new(version, id)?;
+    into.id = short_hash(id);
+    let (Opened { is_whole, runs, bytes, packets: opened, frames, .. }, mut at) = (into, 0);
+    *is_whole = true;
+    runs.clear();
+    bytes.clear();
+    opened.clear();
+    frames.clear();
     while let Some(header) = Header::read(version, &datagram[at..]).filter(|it| it.id == id) {
         let packet = &datagram[at..][..header.end];
         if version.is_initial(packet[0]) {
-            is_whole = left.initials > 0;
-            let payload = is_whole.then(|| keys.open(packet, header.number_at, &mut opened));
+            *is_whole = left.initials > 0;
+            let payload = is_whole.then(|| keys.open(packet, header.number_at, opened));
             let Some(payload) = payload.flatten() else { break };
-            find_frames(
-                version,
-                (&opened[..payload.end], payload.start),
-                &mut left.frames,
-                &mut frames,
-            );
+            find_frames(version, (&opened[..payload.end], payload.start), &mut left.frames, frames);
             if left.frames == 0 {
-                return Some(Opened {
-                    id: short_hash(id),
-                    is_whole: false,
-                    runs: Vec::new(),
-                    bytes: opened,
-                });
+                *is_whole = false;
+                return Some(());
             }
             left.initials -= 1;
         }
         at += header.end;
     }
     frames.sort_unstable();
-    let mut runs = Vec::<(usize, Range<usize>)>::with_capacity(frames.len());
-    let mut bytes = Vec::with_capacity(opened.len());
-    for (start, place) in frames.into_iter().map(Frame::parts) {
+    for (start, place) in frames.iter().copied().map(Frame::parts) {
         let end = runs.last().map(|(from, at)| from + at.len()).filter(|&end| end >= start);
         if end.is_none() {
             runs.push((start, bytes.len()..bytes.len()));
@@ -176,7 +174,7 @@ pub(super) fn open(datagram: &[u8], mut left: Effort) -> Option<Opened> {
         bytes.extend_from_slice(opened[place].get(end.unwrap_or(start) - start..).unwrap_or(&[]));
         runs.last_mut().into_iter().for_each(|(_, at)| at.end = bytes.len());
     }
-    Some(Opened { id: short_hash(id), is_whole, runs, bytes })
+    Some(())
 }
 
 struct Header<'a> {
@@ -206,7 +204,7 @@ impl<'a> Header<'a> {
 }
 
 struct Keys {
-    secret: Prk,
+    secret: Secret,
     label: &'static [u8],
     header: HeaderProtectionKey,
     /// Most packets of another key fail before they need it.
@@ -247,9 +245,13 @@ impl PayloadKey {
 }
 
 impl Keys {
-    fn new(version: Version, secret: Prk) -> Option<Self> {
+    fn new(version: Version, id: &[u8]) -> Option<Self> {
+        let [secret] =
+            SALTS[version as usize].extract(id).expand(b"client ", [(b"in", SECRET_BYTES)]);
+        let secret = Secret::new(&secret);
         let label: &[u8] = if version == Version::Two { b"quicv2 " } else { b"quic " };
-        let header = expand(&secret, [label, b"hp"], &AES_128, |okm| Some(okm.into()))?;
+        let [header] = secret.expand(label, [(b"hp", BLOCK_BYTES)]);
+        let header = HeaderProtectionKey::new(&AES_128, &header[..BLOCK_BYTES]).ok()?;
         Some(Self { secret, label, header, payload: None })
     }
 
@@ -287,31 +289,11 @@ impl Keys {
     }
 
     fn payload_key(&self) -> Option<PayloadKey> {
-        struct Length(usize);
-        impl KeyType for Length {
-            fn len(&self) -> usize {
-                self.0
-            }
-        }
-        let (mut bytes, mut iv) = ([0; BLOCK_BYTES], [0; NONCE_LEN]);
-        for (name, out) in [(&b"key"[..], &mut bytes[..]), (b"iv", &mut iv)] {
-            expand(&self.secret, [self.label, name], Length(out.len()), |okm| okm.fill(out).ok())?;
-        }
+        let [key, iv] = self.secret.expand(self.label, [(b"key", BLOCK_BYTES), (b"iv", NONCE_LEN)]);
+        let (bytes, iv) = (*key.first_chunk()?, *iv.first_chunk()?);
         let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &bytes).ok()?);
         Some(PayloadKey { bytes, key, iv })
     }
-}
-
-/// HKDF-Expand-Label, of RFC 8446.
-fn expand<K: KeyType, T>(
-    secret: &Prk,
-    [prefix, label]: [&[u8]; 2],
-    kind: K,
-    make: impl FnOnce(Okm<K>) -> Option<T>,
-) -> Option<T> {
-    const TLS: &[u8] = b"tls13 ";
-    let lengths = [0, kind.len() as u8, (TLS.len() + prefix.len() + label.len()) as u8];
-    make(secret.expand(&[&lengths, TLS, prefix, label, &[0]], kind).ok()?)
 }
 
 /// Adds each CRYPTO frame from `start` on. It stops at a frame that it cannot pass.

@@ -7,15 +7,17 @@
 mod excerpt;
 mod google;
 mod initial;
+mod secret;
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 
 use seine_model::{EventData, EventKind};
 use serde::{Deserialize, Serialize};
 
 use self::excerpt::{BRIEF_BYTES, NoRoom};
 pub use self::excerpt::{Excerpt, HelloParts};
-use self::initial::{Effort, Version};
+use self::initial::{Effort, Opened, Version};
 use crate::FILLER;
 use crate::protocol::{Context, Emit, Finding, Notes, Protocol, Registration, Udp, without_root};
 use crate::thinning::Kept;
@@ -84,13 +86,17 @@ impl Opening {
     }
 
     fn within(payload: &[u8], effort: Effort, most_bytes: usize) -> Self {
+        // Fresh room would not be in a cache.
+        thread_local!(static OPENED: RefCell<Opened> = RefCell::default());
+        let of_sealed = |opened: &mut Opened| {
+            initial::open(payload, effort, opened)?;
+            let (excerpt, fits) = Excerpt::of_stream(opened, most_bytes).unwrap_or((vec![], true));
+            Some((excerpt, fits && opened.is_whole))
+        };
         let (excerpt, is_whole) = if google::is_in_clear(payload) {
             (google::name_in_clear(payload).map(Excerpt::of_name).unwrap_or_default(), true)
-        } else if let Some(opened) = initial::open(payload, effort) {
-            let (excerpt, fits) = Excerpt::of_stream(&opened, most_bytes).unwrap_or((vec![], true));
-            (excerpt, fits && opened.is_whole)
         } else {
-            (Vec::new(), true)
+            OPENED.with_borrow_mut(of_sealed).unwrap_or((Vec::new(), true))
         };
         Self { excerpt, is_whole }
     }
