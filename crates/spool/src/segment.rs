@@ -351,6 +351,9 @@ impl Segment {
 }
 
 fn add(format: u8, value: &impl Serialize, bytes: &mut Vec<u8>) {
+    // To grow would copy the slices again, into fresh pages.
+    let len = postcard::experimental::serialized_size(&(format, value)).unwrap_or(0);
+    bytes.reserve(len + FileCipher::OVERHEAD);
     postcard::to_io(&(format, value), bytes).expect("a Vec takes any length");
 }
 
