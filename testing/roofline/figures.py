@@ -13,15 +13,20 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-FILE_MIXES = {
+import tiers
+
+REAL = "Real flows"
+ALL_ON = ", all on"
+GENERATED = {
+    "Today": ("rate=1M,today,sealed", 20),
     "Default": ("rate=2M", 12),
     "Carrier": ("rate=1M,carrier", 20),
     "Scans": ("rate=300k,carrier,alerts=3000", 20),
 }
+MIXES = [f"Today{ALL_ON}", REAL, f"{REAL}{ALL_ON}", *GENERATED]
 # One thread of Suricata drops frames beyond this rate.
 LIVE_RATE = 400_000
-LIVE_MIXES = {"Default": f"rate={LIVE_RATE}", "Carrier": f"rate={LIVE_RATE},carrier", "Scans": FILE_MIXES["Scans"][0]}
-REAL = "Real flows"
+LIVE_MIXES = {"Default": f"rate={LIVE_RATE}", "Carrier": f"rate={LIVE_RATE},carrier", "Scans": GENERATED["Scans"][0]}
 FAULTS = {
     "rescale": "The pool doubles, and halves again.",
     "kill-worker": "A worker node is killed.",
@@ -31,15 +36,6 @@ FAULTS = {
 }
 CLUSTER = r"^cluster .* ([\d.]+) ns each"
 REFERENCE = r"^reference .* ([\d.]+) ns each"
-PARTS_OF_A_FILE_RUN = {
-    "Ingress": r"^  ingress +([\d.]+)",
-    "Keepers": r"^  keepers +([\d.]+)",
-    "Workers": r"^  workers +([\d.]+)",
-    "`seine detect`, in one process": REFERENCE,
-    "Mpps of the cluster": r"^packets .* ([\d.]+) Mpps",
-    "Bytes for each open flow": r"(\d+) bytes each on workers",
-    "Journal bytes a packet": r"^journal +([\d.]+)",
-}
 
 
 def figure(value: float) -> str:
@@ -72,6 +68,19 @@ class Tables:
 def find(pattern: str, output: str) -> float | None:
     match = re.search(pattern, output, re.MULTILINE)
     return float(match[1]) if match else None
+
+
+def has_settings(program: str) -> bool:
+    return "--history" in tiers.run(program, "up", "--help")
+
+
+def parts_of(turn: tiers.Turn) -> dict[str, float]:
+    names = {"cluster": "The cluster", "detect": "`seine detect`, in one process"}
+    return {names.get(name, name.capitalize()): cost for name, cost in turn.costs().items()} | {
+        "Mpps of the cluster": turn.mpps,
+        "Bytes for each open flow": turn.bytes_a_flow,
+        "Journal bytes a packet": turn.journal_bytes,
+    }
 
 
 class Bench:
@@ -111,34 +120,53 @@ class Bench:
             if own and cost and name != self.newest:
                 self.tables.note(table, row, f"Against {name}", own / cost)
 
+    def real(self, nth_round: int) -> str:
+        return str(self.options.real[nth_round % len(self.options.real)])
+
+    def mixes(self, among: list[str]) -> list[str]:
+        return [mix for mix in among if mix in self.options.mixes and (self.options.real or REAL not in mix)]
+
     def files(self) -> None:
-        for _ in range(self.options.rounds):
-            for mix, (spec, seconds) in FILE_MIXES.items():
+        for nth_round in range(self.options.rounds):
+            for mix in self.mixes(MIXES):
                 with tempfile.TemporaryDirectory(dir=self.options.traces) as trace:
-                    self.generate(f"{spec},taps=4,cut", seconds, "--out", trace)
-                    flags = ["--pace=max", self.scratch, *(f"--read={trace}/tap{tap}.pcap" for tap in range(4))]
-                    runs = {name: self.run(it, "bench", *flags) for name, it in self.programs.items()}
-                self.compare("Files", mix, {name: find(CLUSTER, output) for name, output in runs.items()})
-                for part, pattern in PARTS_OF_A_FILE_RUN.items():
-                    self.compare(f"Files: {mix}", part, {name: find(pattern, it) for name, it in runs.items()})
+                    if generated := GENERATED.get(mix.removesuffix(ALL_ON)):
+                        self.generate(f"{generated[0]},taps=4,cut", generated[1], "--out", trace)
+                    self.feed(mix, [*sorted(Path(trace).glob("*.pcap"))] if generated else [self.real(nth_round)])
+
+    def feed(self, mix: str, captures: list[tiers.Word]) -> None:
+        workload = tiers.Workload(captures, tiers.SETTINGS if ALL_ON in mix else [])
+        able = [name for name, it in self.programs.items() if not workload.settings or has_settings(it)]
+        taken = tiers.take_turns([self.programs[name] for name in able], workload, self.options.scratch)
+        turns = dict(zip(able, taken, strict=True))
+        with open(self.options.out / "runs.txt", "a") as log:
+            log.writelines(f"{mix}, {name}: {turn}\n" for name, turn in turns.items())
+        self.failures += [f"{mix}, {name}: {turn}" for name, turn in turns.items() if not turn.is_sound()]
+        parts = {name: parts_of(turn) for name, turn in turns.items()}
+        self.compare("Files", mix, {name: turn.costs()["cluster"] for name, turn in turns.items()})
+        for part in parts[self.newest]:
+            self.compare(f"Files: {mix}", part, {name: it.get(part) for name, it in parts.items()})
 
     def whole(self) -> None:
-        for _ in range(self.options.rounds):
+        for nth_round in range(self.options.rounds):
             with tempfile.TemporaryDirectory(dir=self.options.traces) as trace:
                 self.generate("rate=400k,carrier", 10, "--merged", f"{trace}/merged.pcap")
-                for mix, file in {"Carrier": f"{trace}/merged.pcap", REAL: self.options.real}.items():
+                for mix, file in {
+                    "Carrier": f"{trace}/merged.pcap",
+                    REAL: self.options.real and self.real(nth_round),
+                }.items():
                     if file:
                         output = self.run(self.seine, "bench", "--pace=max", f"--read={file}", self.scratch, *self.peer)
                         costs = {"Suricata": find(r"^suricata .* ([\d.]+) ns each", output)}
                         self.compare("Whole frames", mix, costs | {self.newest: find(CLUSTER, output)})
                         self.tables.note("Whole frames", mix, "`seine detect`", find(REFERENCE, output))
 
-    def live_source(self, mix: str) -> list[str]:
+    def live_source(self, mix: str, nth_round: int) -> list[str]:
         if mix == REAL:
-            return [f"--read={self.options.real}", f"--rate={LIVE_RATE}"]
+            return [f"--read={self.real(nth_round)}", f"--rate={LIVE_RATE}"]
         return [f"--read=gen:seed={random.getrandbits(20)},{LIVE_MIXES[mix]},ipv6=0,uneven=0"]
 
-    def watch(self, table: str, mixes: list[str], age: int, timed: int) -> None:
+    def watch(self, table: str, mixes: list[str], age: int, timed: int, nth_round: int = 0) -> None:
         """The mixes run at once, each on cores of its own, and the last two programs and Suricata watch each."""
         programs, cores = dict(list(self.programs.items())[-2:]), sorted(os.sched_getaffinity(0))
         age, share = self.seconds(age), max(1, len(cores) // len(mixes))
@@ -146,7 +174,7 @@ class Bench:
         flags += [self.scratch, *(f"--program={path}" for path in programs.values())]
 
         def one(nth: int) -> str:
-            source = self.live_source(mixes[nth])
+            source = self.live_source(mixes[nth], nth_round)
             return self.run(self.seine, "bench", "live", *source, *flags, cores=cores[nth * share :][:share])
 
         with ThreadPoolExecutor(len(mixes)) as pool:
@@ -167,8 +195,8 @@ class Bench:
                 self.tables.note(f"{table}: delays and losses", mix, column, value)
 
     def live(self) -> None:
-        for _ in range(self.options.rounds):
-            self.watch("Live", [*LIVE_MIXES, *[REAL] * bool(self.options.real)], age=15, timed=30)
+        for nth_round in range(self.options.rounds):
+            self.watch("Live", self.mixes([*LIVE_MIXES, REAL]), age=15, timed=30, nth_round=nth_round)
 
     def aged(self) -> None:
         self.watch("Aged", ["Carrier"] * self.options.rounds, age=self.options.age, timed=40)
@@ -208,7 +236,8 @@ def main() -> int:
         "--program", nargs=2, action="append", required=True, metavar=("NAME", "FILE"), help="each, oldest first"
     )
     parser.add_argument("--suricata", metavar="FOLDER", help="as for `seine bench`")
-    parser.add_argument("--real", metavar="FILE", help="a capture of real flows")
+    parser.add_argument("--real", nargs="+", metavar="FILE", help="real flows from mix.py, best one for each round")
+    parser.add_argument("--mixes", nargs="+", choices=MIXES, default=MIXES, help="for the stages `files` and `live`")
     parser.add_argument("--roofline", default="target/release/seine-roofline", metavar="FILE")
     parser.add_argument("--stages", nargs="+", choices=stages, default=stages)
     parser.add_argument("--rounds", type=int, default=3)
