@@ -62,7 +62,7 @@ def scripts() -> Iterator[Job]:
 
 def others(seed: int) -> Iterator[Job]:
     yield Job("cost-search", ["testing/cost/run"])
-    for trace in ("campus", "today", "attacks"):
+    for trace in ("campus", "today", "attacks", "all-on", "real"):
         yield Job(f"budget/{trace}", ["testing/budget/run", trace], seconds=SCRIPT_SECONDS)
     drill = f'"$0" drill taps "$TMPDIR/record" --short --seed {seed}'
     yield Job("tap-drill", ["sh", "-c", drill, DEBUG_PROGRAM])
