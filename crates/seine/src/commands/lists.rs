@@ -113,7 +113,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// Returns the new rules. Jobs that load other lists at the same moment all get through.
-fn replace(client: &mut Client, name: &str, list: Option<ListVersion>) -> anyhow::Result<RuleSet> {
+pub(super) fn replace(
+    client: &mut Client,
+    name: &str,
+    list: Option<ListVersion>,
+) -> anyhow::Result<RuleSet> {
     loop {
         let (version, mut rules) = client.newest_rules()?;
         let before = args::program(&rules)?;

@@ -114,3 +114,12 @@ fn a_long_list_in_the_rules_travels_as_data_and_raises_the_same_alerts() {
     fs::remove_file(lab.path("site.seine")).unwrap();
     lab.equals_reference(&format!("{} --receipt receipt", trace(0)));
 }
+
+#[test]
+fn the_benchmark_loads_a_list_into_its_cluster_and_its_reference() {
+    let mut traffic = Traffic::every(20);
+    traffic.between("10.0.0.1", "192.0.2.7", 443).connect();
+    let dir = Dir::new().with("day.pcap", pcap(traffic.packets)).with("feed", "192.0.2.7\n");
+    let run = dir.seine("bench -r day.pcap --pace max --workers 2 --list threats=feed").exits(0);
+    assert!(run.stdout.contains(" 1, equal to the reference's"), "{}", run.stdout);
+}

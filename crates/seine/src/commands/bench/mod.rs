@@ -16,8 +16,8 @@ use seine_ingest::{IngestOptions, Schedule};
 use seine_node::random;
 
 use super::ingest::Pace;
-use super::up;
-use crate::args::{Input, InputArgs};
+use super::{lists, up};
+use crate::args::{self, Input, InputArgs, ListFile};
 use crate::exit::usage;
 use crate::progress::rate;
 use crate::rehearsal::{Outcome, Rehearsal};
@@ -26,6 +26,7 @@ const EXAMPLES: &str = "\
 Examples:
   seine bench
   seine bench -r gen:rate=2M,seconds=60,flows=5M --workers 60
+  seine bench -r gen:rate=1M,today --network ours=100.64.0.0/10 --list threats=feed.txt --history 7d
   seine bench -r merged.pcap --pace max --suricata tuned";
 
 const WORKERS_HELP: &str =
@@ -52,6 +53,10 @@ pub struct Args {
     /// Where the cluster keeps its data meanwhile; it should be a real disk
     #[arg(long, value_name = "FOLDER", default_value = ".")]
     scratch: PathBuf,
+
+    /// Load a list before the replay, as `seine lists load` does
+    #[arg(long = "list", value_name = "NAME[:COLUMN]=FILE", value_parser = ListFile::of_flag)]
+    lists: Vec<ListFile>,
 
     /// Also time `suricata` from PATH on the one file, whole and behind a filter, with suricata.yaml and suricata.rules from this folder
     #[arg(long, value_name = "FOLDER")]
@@ -90,7 +95,12 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     let names: Vec<_> = args.read.iter().map(|source| source.display().to_string()).collect();
     writeln!(out, "input             {}", names.join(" "))?;
 
+    let mut rules = args.pool.rules.compile()?.0;
+    rules.lists.extend(args.lists.iter().map(ListFile::read).collect::<anyhow::Result<Vec<_>>>()?);
     let rehearsal = Rehearsal::start(&args.scratch, &args.pool)?;
+    for ListFile { name, .. } in &args.lists {
+        lists::replace(&mut rehearsal.client()?, name, rules.lists.get(name).cloned())?;
+    }
     let cpu_before = cpu_by_role(&rehearsal)?;
     let outcome = rehearsal.replay(
         &inputs,
@@ -105,7 +115,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 
     let packets = outcome.status.packets.accepted;
     let before = process_cpu(process::id())?.own;
-    let reference = outcome.reference(&inputs, args.pool.rules.compile()?.1)?;
+    let reference = outcome.reference(&inputs, args::compile(&rules)?)?;
     let detect_cpu = process_cpu(process::id())?.own - before;
     writeln!(out, "reference         {}", per_cpu_second(packets, detect_cpu))?;
     if let Some(config) = &args.suricata {
