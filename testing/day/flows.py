@@ -15,6 +15,7 @@ from record import STATUS_EVERY, Operator
 LAST_RECORDS = 180
 SUMS = """
 import duckdb, json, sys
+duckdb.execute("set enable_progress_bar = false")
 sums = "select count(*), sum(pkts_toserver::int8 + pkts_toclient), sum(bytes_toserver::int8 + bytes_toclient)"
 print(json.dumps(duckdb.execute(sums + " from read_parquet(?)", [sys.argv[1]]).fetchone()))
 """

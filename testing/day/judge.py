@@ -30,7 +30,6 @@ class Alert:
     rule: str
     subject: str
     window: str
-    ends: tuple[str, str]
     is_provisional: bool
     is_withdrawn: bool
 
@@ -40,8 +39,7 @@ class Alert:
         fields = eve["alert"]["metadata"]
         rule, subject, window = (fields[name][0] for name in ["rule", "subject", "window"])
         time = datetime.fromisoformat(eve["timestamp"]).timestamp()
-        ends = eve.get("src_ip", ""), eve.get("dest_ip", "")
-        return Alert(float(printed), time, rule, subject, window, ends, "provisional" in fields, "withdrawn" in fields)
+        return Alert(float(printed), time, rule, subject, window, "provisional" in fields, "withdrawn" in fields)
 
     @property
     def key(self) -> tuple[str, str, str]:
@@ -108,7 +106,7 @@ def check_attacks(program: str, day: Day, record: Path, saved: list[Alert]) -> I
     times: dict[tuple[str, str], list[float]] = defaultdict(list)
     feed = set(day.feed)
     for alert in saved:
-        if alert.rule != "listed_contact" or feed.isdisjoint(alert.ends):
+        if alert.rule != "listed_contact" or feed.isdisjoint(alert.subject.split()):
             times[alert.rule, alert.subject].append(alert.time)
     wrong: dict[str, list[object]] = defaultdict(list)
     for plant in json.loads((record / "planted.json").read_text())["planted"]:
