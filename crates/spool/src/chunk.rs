@@ -174,10 +174,10 @@ impl Chunk {
     /// For each accepted frame, whether one of these may search it.
     pub fn read_by(&self, patterns: &[Pattern]) -> Result<Vec<bool>, SliceError> {
         let mut frames = Unsharded::new(Sharder::new(0, 1));
-        frames.add_picking(&self.batch.slices, &self.slices, |packet| {
-            patterns.iter().any(|pattern| pattern.may_read(packet))
+        frames.add_noting(&self.batch.slices, &self.slices, |packet, _| {
+            packet.is_some_and(|it| patterns.iter().any(|pattern| pattern.may_read(it)))
         })?;
-        Ok(frames.picked().collect())
+        Ok(frames.notes().copied().collect())
     }
 
     /// Lists just these frames as refused. No handshake is among them, so SYNs can still be judged.
@@ -198,6 +198,15 @@ impl Chunk {
         fate: impl Fn((usize, Time)) -> Fate,
     ) -> Result<Self, SliceError> {
         let frames = Self::unshard(&chunks, sharder)?;
+        Ok(Self::rewrite_from(chunks, frames, fate))
+    }
+
+    /// The same, for one who has read their frames already.
+    pub fn rewrite_from<Note>(
+        chunks: Vec<Self>,
+        frames: Unsharded<Note>,
+        fate: impl Fn((usize, Time)) -> Fate,
+    ) -> Self {
         let fates: Vec<_> = frames.times().enumerate().map(fate).collect();
         let times = fates.iter().map(|fate| match fate {
             Fate::Accepted(time) => Some(*time),
@@ -212,7 +221,7 @@ impl Chunk {
         chunk.batch.last = times.clone().flatten().next_back();
         let encoded = frames.encode(times.clone());
         (chunk.batch.slices, chunk.batch.checksum) = (encoded.slices, encoded.checksum);
-        Ok(Self { first: times.flatten().next(), slices: encoded.data.into(), hashes, ..chunk })
+        Self { first: times.flatten().next(), slices: encoded.data.into(), hashes, ..chunk }
     }
 
     pub fn refuse_all_as_late(self) -> Self {

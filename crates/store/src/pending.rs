@@ -1,6 +1,6 @@
 //! A cell's updates that wait for the slowest input. They are sorted only when some are due.
 
-use seine_model::{Order, Time};
+use seine_model::{Order, Time, sort_by_time};
 use seine_rules::is_closing;
 
 /// Buffers beyond this size are left over from a backlog, and are not kept.
@@ -47,7 +47,8 @@ impl Pending {
         let (old, shift) = (self.updates.len(), self.bytes.len());
         fresh.updates.iter_mut().for_each(|it| it.start += shift);
         self.updates.extend_from_slice(&fresh.updates);
-        sort_into(&fresh.updates, &mut self.updates[old..]);
+        let (time, order) = (|it: &Waiting| it.order.moment.time, |it: &Waiting| it.order);
+        sort_by_time(&fresh.updates, &mut self.updates[old..], time, order);
         match shift {
             0 => std::mem::swap(&mut self.bytes, &mut fresh.bytes),
             _ => self.bytes.extend_from_slice(&fresh.bytes),
@@ -105,42 +106,6 @@ impl Pending {
         self.updates.clear();
         self.bytes.clear();
         self.done = 0;
-    }
-}
-
-/// A stable sort by order, into as many places. They come as a short run from each shard, spread over
-/// one span of time. So one pass deals them into narrow slots of time, which leaves little to compare.
-fn sort_into(updates: &[Waiting], sorted: &mut [Waiting]) {
-    const PER_SLOT: usize = 2;
-    let times = updates.iter().map(|it| it.order.moment.time);
-    let Some((first, last)) = times.clone().min().zip(times.max()) else { return };
-    let slots = updates.len().div_ceil(PER_SLOT) as u64;
-    let shift = u64::BITS - ((last - first) / slots).leading_zeros();
-    let slot_of = |it: &Waiting| (it.order.moment.time - first).unbounded_shr(shift) as usize;
-    let mut ends = vec![0; (last - first).unbounded_shr(shift) as usize + 1];
-    updates.iter().for_each(|it| ends[slot_of(it)] += 1);
-    ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    for update in updates {
-        let end = &mut ends[slot_of(update)];
-        (sorted[*end], *end) = (*update, *end + 1);
-    }
-    ends.into_iter().fold(0, |start, end| (sorted[start..end].sort_by_key(|it| it.order), end).1);
-}
-
-#[test]
-fn dealing_by_time_is_a_stable_sort_however_the_times_lie() {
-    let rng = &mut fastrand::Rng::with_seed(1);
-    for _ in 0..2_000 {
-        let (first, width) = (rng.u64(..) >> rng.u8(..64), rng.u8(..64));
-        let mut updates = Vec::from_iter((0..rng.usize(..200) >> rng.u8(..8)).map(|start| {
-            let mut order = Order { step: rng.u32(..3), ..Order::default() };
-            order.moment.time = first.wrapping_add(rng.u64(..) >> width >> (8 * rng.u8(..3)));
-            Waiting { order, start, len: 0, cell: 0 }
-        }));
-        let mut dealt = updates.clone();
-        sort_into(&updates, &mut dealt);
-        updates.sort_by_key(|it| it.order);
-        assert!(dealt.iter().map(|it| it.start).eq(updates.iter().map(|it| it.start)));
     }
 }
 

@@ -115,6 +115,12 @@ impl Screen {
         self.refused.iter_mut().map(std::mem::take).collect()
     }
 
+    /// If not, it accepts the packet and learns nothing from it.
+    #[inline]
+    pub fn is_touched_by(&self, packet: &Traits) -> bool {
+        self.followed.iter().any(|it| bearing(&it.test, packet, true, 0) != UNTOUCHED)
+    }
+
     /// Is shown a batch's packets before any is judged. A flow with a segment that is not refused is real.
     pub fn foresee(&mut self, packet: &Packet, group: Group, time: Time) {
         if let Some(Touch {
