@@ -177,7 +177,7 @@ the status shows every group whole again.
 |---|---|
 | `Whole` | Through one fault, a live tap loses no frame that some ingress captured, and its frames keep their true times or their mirror's. It may shed only while a shard takes all of a worker's time. At any fault level, what it sent is in the wire's order with no frame twice, and the counts add up to the wire's outside its listed gaps. A gap needs machines that share no unique frame, or none yet that can tell their lag, or a time with no ingress on duty. Its frames may also be refused as late. |
 | `Innocent` | With the receipts, no try goes unanswered that the whole trace shows answered and followed up within its wait. Each reading of the drop counters may fake eight, and a tap may lose answers before it has shown that it is one-way. A late mirror may part tries from other taps' answers, unless it took over whole. So may it from their losses. Runs with wrong clocks or a sealed file are left out, and so are the tries of a file from the future. |
-| `Vigilant` | Each event that a blind spot withholds is near a frame that was really lost, or a time in which a tap was away or sealed. For a SYN with no follow-up, that must be on its own tap. |
+| `Vigilant` | Each event that a blind spot withholds is near a frame that was really lost, or a time in which a tap was away or sealed, or had no capture since all its ingresses were stopping. For a SYN with no follow-up, that must be on its own tap. |
 
 ## Which checker catches which bug
 | bug | caught by |

@@ -10,7 +10,7 @@ use seine_model::{Alert, Packet, SECOND, Time, proto, tcp};
 use seine_rules::RuleSet;
 
 use super::account::{Account, Input};
-use super::tap::has_no_lag_yet;
+use super::tap::{had_no_capture, has_no_lag_yet};
 use super::{Promise, Violation, reference};
 use crate::scenario::{FaultLevel, Feed, Scenario, Source};
 use crate::traffic::Captured;
@@ -137,7 +137,10 @@ fn times_away(
         last.session != next.session && (ingested.was_sealed || was_unheard(last.until))
     });
     let gaps = ingested.tap.receipt.iter().flat_map(|it| &it.blind_spans);
-    let young = gaps.filter(|gap| with_cuts && has_no_lag_yet(gap, source, &ingested.tap));
+    let unseen = gaps.filter(|gap| {
+        with_cuts && has_no_lag_yet(gap, source, &ingested.tap)
+            || had_no_capture(gap, &ingested.tap)
+    });
     let stops = ingested.tap.pauses.iter();
     // However soon it is back, it could not know that when it ended.
     let away = |&(from, until): &(Time, Option<Time>)| {
@@ -146,7 +149,7 @@ fn times_away(
     unheard
         .clone()
         .chain(stops.flat_map(away))
-        .chain(young.map(|gap| gap.from_ns..gap.from_ns))
+        .chain(unseen.map(|gap| gap.from_ns..gap.from_ns))
         .chain(seals.map(|(last, _)| last.until..last.until))
         .collect()
 }

@@ -57,7 +57,7 @@ pub(super) fn has_no_lag_yet(gap: &BlindSpan, source: &Source, tap: &TapRecord) 
 }
 
 /// Whether an ingress began in the gap while any others that still ran had ended their captures.
-fn had_no_capture(gap: &BlindSpan, tap: &TapRecord) -> bool {
+pub(super) fn had_no_capture(gap: &BlindSpan, tap: &TapRecord) -> bool {
     /// A capture is read for so long after its end, for the frames that were stamped before that.
     const READ_ON: Time = 140_000_000;
     let is_covered =
