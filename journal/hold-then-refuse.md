@@ -1,4 +1,6 @@
 # Hold first, and refuse only what the cluster has been seen not to manage
+Its first days on many machines changed [the hold](bugs/hold-measures-its-own-window.md), [the cut](bugs/ended-burst-pays-for-what-follows.md) and [the choice](bugs/slight-surge-pays-and-is-followed.md).
+
 **Problem.** [The grant](a-grant-that-holds.md) refused a surge from its first batch, by an estimate of a capacity that had never been tried. An idle cluster with 64 taps refused 13,334 of 15,000 probes, and
 named none of 500 bots. Each floor and exception that was added to the estimate moved that line, and none removed it.
 

@@ -14,3 +14,4 @@
 **A doubt.** Four scripts on lasting floods held in the full run of the tests before this fix, and failed in the one after it. Run apart, `lasting-flood-costs-only-itself.py alerts` then held in 2 runs of 2 before it, and in 2 of 3 after.
 The failure refused honest connections. A lone tap is its own leading debt, so it can now pass for a bystander of its own backlog, which may be the cause. Comparing the most that the source itself has owed with the most that the
 leading ones have would end that. A build with that held in 2 runs of 2, which proves nothing yet, so it was left out.
+The cause was [another](late-cluster-blames-honest-connections.md).

@@ -152,7 +152,7 @@ impl Trial {
     /// Whether the next batch is to stay out of the journal.
     pub fn holds_back(&mut self, now: Duration) -> bool {
         let rate = self.rate().max(self.cut().map_or(0.0, |it| it.capacity));
-        let debt_s = owe(0.0, self.unsaved.iter(), rate).last;
+        let debt_s = owe(0.0, self.unsaved.iter(), rate.max(self.proven_rate())).last;
         let holds_back = debt_s > self.window_s() && self.unsaved_work() >= self.opened;
         self.was_held |= holds_back;
         self.cramped_since = self.cramped_since.or(holds_back.then_some(now));
@@ -167,20 +167,36 @@ impl Trial {
         self.unsaved.iter().map(|it| it.work).sum()
     }
 
-    /// A queue in the store shows only by its wait, which is late. So a cluster whose rate is known gets no more
-    /// than any burst may owe.
+    /// A queue in the store shows only by its wait, which is late. So the journal gets no more than any burst may
+    /// owe, except as a capture begins, when all flows are new.
     fn open(&mut self, now: Duration, is_ahead: bool) {
-        if self.is_backed_up || is_ahead || self.unsaved.is_empty() {
+        // Workers are idle after any stall, which says nothing against a rate that is known.
+        if self.is_backed_up || self.measured_after(0).0 >= LONGEST_WAY_S {
             (self.opened, self.cramped_since) = (0.0, None);
-        } else if self.cramped_since.take_if(|since| now - *since >= DOUBLES_IN).is_some() {
-            let seen = measure(self.saves.iter()).1.max(self.fitted);
-            let most = if self.fitted < LEAST_RATE { f64::INFINITY } else { seen * MOST_DEBT_S };
-            self.opened = (2.0 * self.unsaved_work()).min(most);
+        } else if self.cramped_since.take_if(|at| now - *at >= DOUBLES_IN && !is_ahead).is_some() {
+            let (seen, has_past) =
+                (self.proven_rate().max(self.floor()), self.fitted >= LEAST_FLOWS_PER_S);
+            let most = if has_past { seen * MOST_DEBT_S } else { f64::INFINITY };
+            self.opened = self.opened.max(2.0 * self.unsaved_work()).min(most);
         }
     }
 
+    /// Large batches take longer than the latency was, which shows in the pauses between saves.
     fn window_s(&self) -> f64 {
-        WINDOW_S + 2.0 * self.latency.as_secs_f64()
+        let pauses = self.prompt_saves().map(|it| it.took_s);
+        let pause_s = pauses.clone().sum::<f64>() / pauses.count().max(1) as f64;
+        let by_pauses = (WINDOW_S + 2.0 * pause_s).min(LONGEST_WAY_S);
+        by_pauses.max(WINDOW_S + 2.0 * self.latency.as_secs_f64())
+    }
+
+    /// Those that waited for no fault.
+    fn prompt_saves(&self) -> impl Iterator<Item = &Save> + Clone {
+        self.saves.iter().filter(|it| it.took_s <= MEASURED_OVER.as_secs_f64())
+    }
+
+    /// The cluster manages at least this, whether or not it had a queue.
+    fn proven_rate(&self) -> f64 {
+        measure(self.prompt_saves()).1
     }
 
     /// Whether a cut may be near.

@@ -238,6 +238,17 @@ fn so_does_one_of_fragments() {
     assert_costs_only_itself(FRAGMENTS, 5_000);
 }
 
+/// It has ended long before it is too late.
+#[test]
+fn so_does_a_burst_that_the_workers_would_need_half_a_minute_for() {
+    half_busy([[honest(0.0..36.0), flood(ON_ONE_HOST, 48_000, 6.0..7.0)].concat()]).play(|scene| {
+        let tap = scene.writer(EAST);
+        scene.end(&[tap]);
+        assert!(scene.assert_costs_only_floods(48_000) > 0.25);
+        assert!(scene.slowest_alert() <= check::LONGEST_DELAY, "{:?}", scene.slowest_alert());
+    });
+}
+
 const WIDE_AND_OF_TWO_KINDS: Forgery = |word, _| {
     let ends = [stranger(word), (0x6440_0000 | (word >> 42) as u32, 1_024 | word as u16)];
     if word & 1 == 0 { segment(ends, tcp::SYN, [7, 0], b"") } else { datagram(ends, &[7; 8]) }
