@@ -318,6 +318,10 @@ impl WorkerNode {
         let mut ran = !scout.ran_last && scout.work(now, &view, (exact, crew), calls, out);
         let was_passed_over = std::mem::replace(&mut scout.ran_last, ran);
         ran = ran || !shifts::is_changing(&exact.slots) && exact.run_round(&view, crew, calls)?;
+        if ran {
+            // Its reports must not wait for a batch of checkpoints.
+            calls.drive(now, out);
+        }
         self.checkpointer.tend(now, &view, &mut exact.slots, crew, &exact.reports, calls);
         Ok(ran || was_passed_over)
     }
