@@ -77,7 +77,7 @@ pub fn run_worker(
         nonce,
         executor: Some(Box::new(ThreadPool::default())),
     };
-    let clocks = Clocks { uptime, cpu: cpu_time, machine: processor_times, applied: |_, _| () };
+    let clocks = Clocks { uptime, cpu: cpu_time, machine: processor_times, applied: |_, _, _| () };
     let node = WorkerNode::new(options)
         .with_memory(memory)
         .with_own_machine(has_own_machine)
