@@ -36,6 +36,17 @@ The slice writes 80 MB/s of journal, and its checkpoints are 15 s old on average
 | Bands that take a third of a machine excuse it. | Unit test. Not timed. | A machine that is truly slow in a flood is relieved only by its bands' weight, until the flood is over. |
 | The exact run fetches what its scout has passed. | In the simulator the repair reads a quarter of what the wait did. | A sixteenth of a node's memory, and twice the pulls in a wait, when links are idle. |
 
+## All together, in the model
+At 0.74 Mpps with links of 60 MB/s, a tap was cut off for 30 s and a worker node frozen 18 s later. Each build ran once, on a machine with a load of over 100.
+
+| | 4c152b40 | With these changes |
+|---|---|---|
+| From the tap's return until alerts are on time | 14 s | 12 s |
+| What all links carried in the repair | 50 to 85 MB/s | 15 to 45 MB/s |
+| The slowest save after the freeze | 10 s | 5.7 s |
+
+Both repairs used all five cores, so the model cannot show what the idle links gain. The horizon began to move 3 s after the return, and the lost shards' oldest checkpoints were 40 to 50 s old.
+
 ## Not built
 | Option | Why not |
 |---|---|

@@ -108,8 +108,8 @@ impl Feed {
         }
     }
 
-    /// While the exact run waits for a tap, it fetches what its scout has passed. The journals have that
-    /// in memory now, and a repair would wait for their disks and for the node's link.
+    /// While the exact run waits for a tap, it fetches what its scout has passed. The journals' disks and
+    /// the node's link are idle now, and the repair would wait for them.
     fn until(&self, base: Time, clock: &Clock, ahead_bytes: u64) -> Time {
         let has_room = || (self.bytes_before(Time::MAX) as u64) < ahead_bytes;
         let scout = clock.scout.filter(|_| base >= clock.horizon && has_room());
