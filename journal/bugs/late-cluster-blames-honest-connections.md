@@ -6,6 +6,9 @@
 **Cause.** The guess had been that a lone tap passed for a bystander of its own backlog. A run with `SEINE_LOG=debug` showed otherwise: the set paid with `is_late`, at the spool's exit. The flood's accepted part had cost the source
 over 8 s, and from there any set with a third of the work was blamed. The flood had been sifted out, so the honest SYNs had two thirds of what was left. Once blamed, a set is a surge for 15 minutes.
 
-**Fix.** Lateness alone blames no conversations. They go on without their first packets, so the refusal brought no relief either. A new flood of real connections is still cut by its trial.
+**Fix.** Lateness blames no set that had half of its size while all was well, which a cut already did not. Nor does it blame conversations: they go on without their first packets, so the refusal brought no relief either.
+The second rule alone was tried first, and the script failed again. In batches of 68 ms, these connections have too few packets to count as conversations.
 
-**Test.** `a_late_cluster_blames_no_connections_that_go_on`.
+**Cost.** A flood that has fitted for over 15 minutes, or that never was a surge, pays no sooner than other traffic if the cluster gets slower.
+
+**Test.** `a_late_cluster_blames_no_connections_that_go_on_or_that_it_has_managed`.

@@ -250,15 +250,14 @@ impl Floodgate {
                     is_large && !(are_conversations && cut.heaviest > 0.0 && !cut.is_repeated);
                 suspect.work_per_s() >= bystander_under(cut, 0.0)
                     && (is_large || are_many_unanswered && !converses(&suspect))
-                    && !self.usual.has(&suspect)
             });
             // Conversations go on without their first packets, so a slow cluster gains nothing by those.
-            let is_blamed =
-                lacks_time && (is_cut || is_large && means.is_late && !are_conversations);
+            let is_late = is_large && means.is_late && !are_conversations;
+            let is_blamed = lacks_time && (is_cut || is_late) && !self.usual.has(&suspect);
             // Even one flow's names can take the memory or the time, and all other pairs would pay for that.
             if suspect.flows_per_s < LEAST_FLOWS_PER_S
                 && weight < too_large
-                && !(is_cut && is_large)
+                && !(is_blamed && is_cut && is_large)
             {
                 continue;
             }

@@ -241,20 +241,28 @@ fn datagrams_that_are_read_are_a_flood_only_in_many_flows_or_with_no_room() {
     }
 }
 
-/// Shows a gate 3 s of batches as they leave a spool. Each has 10,000 segments of one flow, and what `more` gives.
-fn in_hindsight(means: Means, mut more: impl FnMut(&mut Rng) -> Vec<Packet<'static>>) -> Floodgate {
+/// Shows a gate batches as they leave a spool, of which the last 2 s have these means.
+/// Each has 10,000 segments of one flow, and what `more` gives.
+fn in_hindsight(
+    (well_s, means): (u64, Means),
+    mut more: impl FnMut(&mut Rng) -> Vec<Packet<'static>>,
+) -> Floodgate {
     let (rng, program) = (&mut Rng::with_seed(1), Program::compile(&RuleSet::builtin()).unwrap());
     let mut encoder = Encoder::new(Sharder::new(1, 1), program.needs());
     let (mut census, mut gate) = (Census::new(1, 1), Floodgate::default());
     let transfer = Packet { flags: tcp::ACK, ..syn(anyone(rng), anyone(rng), rng) };
-    for start in (0..60).map(|batch| batch * SECOND / 20) {
+    for start in (0..20 * (well_s + 2)).map(|batch| batch * SECOND / 20) {
         let packets = [more(rng), vec![transfer; 10_000]].concat();
         for (nth, packet) in (0..).zip(&packets) {
             encoder.push(Stamp { time: start + nth * 1_000, source: 0, tie: 0 }, Some(packet));
         }
         let (frames, batch) = (encoder.frames(), encoder.finish());
         census.add(&batch.slices, &batch.data.into(), frames, start..start + SECOND / 20);
-        gate.review_in_hindsight(&census, if start < SECOND { AMPLE } else { means }, &|_| 1.0);
+        gate.review_in_hindsight(
+            &census,
+            if start < well_s * SECOND { AMPLE } else { means },
+            &|_| 1.0,
+        );
     }
     gate
 }
@@ -275,7 +283,7 @@ fn a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed() {
     .into_iter()
     .enumerate()
     {
-        let [slight, large] = [30, 300].map(|count| in_hindsight(means, datagrams(count)));
+        let [slight, large] = [30, 300].map(|count| in_hindsight((1, means), datagrams(count)));
         assert!(slight.surges().count() == 1 && slight.screen.is_open(), "{nth}");
         assert!(!large.screen.is_open() && large.refuses() != means.is_on_trial, "{nth}");
     }
@@ -284,21 +292,21 @@ fn a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed() {
 #[test]
 fn no_spooled_frame_is_looked_at_for_a_flood_of_syns_that_is_not_refused() {
     let watched = Means { room_bytes: Some(100 << 20), is_on_trial: true, ..AMPLE };
-    let gate = in_hindsight(watched, |rng| {
+    let gate = in_hindsight((1, watched), |rng| {
         Vec::from_iter((0..2_500).map(|_| syn(anyone(rng), VICTIM, rng)))
     });
     assert!(gate.watches[0].may_lack_room && gate.screen.is_open());
 }
 
 #[test]
-fn a_late_cluster_blames_no_connections_that_go_on() {
-    let is_refused = [0, 3].map(|segments| {
+fn a_late_cluster_blames_no_connections_that_go_on_or_that_it_has_managed() {
+    let is_refused = [(1, 1), (1, 3), (5, 1)].map(|(well_s, segments)| {
         let connect = |rng: &mut Rng| {
             let first = syn(anyone(rng), VICTIM, rng);
             [vec![first], vec![Packet { flags: tcp::ACK, ..first }; segments]].concat()
         };
         let more = |rng: &mut Rng| Vec::from_iter((0..1_000).flat_map(|_| connect(rng)));
-        in_hindsight(Means { is_late: true, ..AMPLE }, more).refuses()
+        in_hindsight((well_s, Means { is_late: true, ..AMPLE }), more).refuses()
     });
-    assert_eq!(is_refused, [true, false]);
+    assert_eq!(is_refused, [true, false, false]);
 }
