@@ -9,7 +9,7 @@ use seine_inquiry::Filter;
 use seine_model::{Addr, Time};
 
 use crate::Error;
-use crate::file::{Reader, Rows};
+use crate::file::{Contents, Reader, Rows};
 use crate::log::{Entry, State};
 use crate::objects::Objects;
 use crate::search::Plan;
@@ -43,8 +43,9 @@ fn flow_of(record: &Record) -> ([(Addr, u16); 2], u8, u32) {
 pub(crate) fn leave_out(
     objects: &Objects,
     (newest, own): (&Entry, &Timeline),
-    records: &mut Vec<Record>,
+    contents: &mut Contents,
 ) -> Result<Vec<Gap>, Error> {
+    let records = Vec::from_iter(contents.records());
     let mut flows = HashMap::<_, Vec<usize>>::new();
     records.iter().enumerate().for_each(|(at, it)| flows.entry(flow_of(it)).or_default().push(at));
     let since = records.iter().map(|it| it.start).min();
@@ -79,7 +80,7 @@ pub(crate) fn leave_out(
     }
 
     let (mut stored, mut repeated) = (stored.into_iter(), Coverage::default());
-    records.retain(|new| {
+    contents.retain(|new| {
         let Some(Stored { span: Some((from, to)), packets: had, has_name }) = stored.next() else {
             return true;
         };

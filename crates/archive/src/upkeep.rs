@@ -7,7 +7,7 @@ use std::time::Duration;
 use seine_history::Packer;
 use seine_model::{SECOND, Time};
 
-use crate::file::{Reader, Rows};
+use crate::file::{Contents, Reader, Rows};
 use crate::identity::Identity;
 use crate::log::{Change, Entry, LOG, State};
 use crate::names::{FLOWS, Name, PENDING, Pending, RETIRED};
@@ -164,12 +164,13 @@ impl Archive {
             read?;
         }
         let packed = packer.finish();
-        let records = Vec::from_iter(packed.iter());
+        let mut records = Contents::with_capacity(packed.len());
+        records.extend(packed.marked());
         let (follows, before, mut known) = (notes[0].follows, notes[0].before, State::default());
         notes.into_iter().for_each(|note| known.learn(note.clusters));
         let note =
             Note { archive: self.shelf.archive.clone(), follows, before, clusters: known.clusters };
-        let (pending, file) = self.write_pending(newest.number, &note, &records)?;
+        let (pending, file) = self.write_pending(newest.number, &note, records)?;
         let file = Name {
             day: first.day.clone(),
             first: first.first,

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use seine_history::{Coverage, Delivery, Gap, Record, Timeline};
+use seine_history::{Coverage, Delivery, Gap, Timeline};
 use seine_model::{SECOND, Time};
 
+use crate::file::Contents;
 use crate::identity::Identity;
 use crate::log::{Change, Entry, Log};
 use crate::names::{Name, Pending, day_of};
@@ -145,12 +146,10 @@ impl Archive {
             }
             let (follows, before) = (state.next_file, state.furthest());
             let coverage = &mut state.cluster(timeline, follows).coverage;
-            let mut records = Vec::new();
-            if draft.is_none() {
-                records.reserve(deliveries.iter().map(|it| it.records.len()).sum());
-            }
+            let offered = deliveries.iter().map(|it| it.records.len()).sum();
+            let mut records = Contents::with_capacity(if draft.is_none() { offered } else { 0 });
             for delivery in deliveries {
-                let new = coverage.admit(delivery);
+                let new = coverage.admit_marked(delivery);
                 if draft.is_none() {
                     records.extend(new);
                 }
@@ -164,7 +163,7 @@ impl Archive {
             if !records.is_empty() {
                 let (archive, clusters) = (Some(identity.0), state.clusters.clone());
                 let note = Note { archive, follows, before, clusters };
-                let (pending, file) = self.write_pending(number, &note, &records)?;
+                let (pending, file) = self.write_pending(number, &note, records)?;
                 *draft = Some(Draft { pending, file, judged_by, gaps });
             }
             let change = draft.as_ref().map(|Draft { pending, file, .. }| {
@@ -183,16 +182,14 @@ impl Archive {
         &self,
         base: u64,
         note: &Note,
-        records: &[Record],
+        records: Contents,
     ) -> Result<(Pending, Name), Error> {
         let (objects, stored) = (&self.log.objects, (self.clock)() / SECOND);
         let pending = Pending { base, stored, id: RandomState::new().hash_one(base) };
         let key = pending.key();
+        let (earliest, latest, count) = (records.earliest, records.latest, records.len() as u64);
         let bytes = file::write(records, note);
         let bytes = Bytes::from(bytes.map_err(|why| Error::storage(objects.shown(&key), &why))?);
-        let (earliest, latest) = records.iter().fold((Time::MAX, 0), |(earliest, latest), it| {
-            (earliest.min(it.start), latest.max(it.due).max(it.end))
-        });
         let file = Name {
             day: day_of(latest),
             first: 0,
@@ -200,7 +197,7 @@ impl Archive {
             earliest: earliest / SECOND,
             latest: latest / SECOND,
             stored,
-            records: records.len() as u64,
+            records: count,
             bytes: bytes.len() as u64,
         };
         match objects.put(&key, bytes) {

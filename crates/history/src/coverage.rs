@@ -4,7 +4,7 @@ use std::ops::Range;
 use seine_model::{SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Packed, Record};
+use crate::{Mark, Packed, Record};
 
 /// Like gaps that are closer than this are listed as one.
 const JOINED_WITHIN: Time = SECOND;
@@ -103,6 +103,13 @@ pub struct Coverage {
 impl Coverage {
     /// Takes in the part of a delivery that is new, and gives its records.
     pub fn admit<'a>(&mut self, new: &'a Delivery) -> impl Iterator<Item = Record<'a>> + use<'a> {
+        self.admit_marked(new).map(|(record, _)| record)
+    }
+
+    pub fn admit_marked<'a>(
+        &mut self,
+        new: &'a Delivery,
+    ) -> impl Iterator<Item = (Record<'a>, Mark<'a>)> + use<'a> {
         let Range { start, end } = new.span;
         self.shards.entry(new.shard).or_insert(start..start);
         let known @ Milestone { time: from, .. } = self.milestone(new.shard);
@@ -110,8 +117,7 @@ impl Coverage {
         self.add_gap(Gap::of(from..start, Cause::NotRecorded));
         new.gaps_after(known).for_each(|gap| self.add_gap(gap));
         new.heard.iter().for_each(|span| self.hear(span.clone()));
-        let records = (from < end).then(|| new.records.iter());
-        records.into_iter().flatten().filter(move |record| record.due >= from)
+        new.records.marked().take_while(move |_| from < end).filter(move |it| it.0.due >= from)
     }
 
     /// That shard's records that were due before this are all in.

@@ -15,6 +15,6 @@ pub use backlog::Backlog;
 pub use community_id::community_id;
 pub use coverage::{Cause, Coverage, Delivery, Gap, Milestone};
 pub use eve::{eve_timestamp, protocol_name};
-pub use packed::{Packed, Packer};
+pub use packed::{Mark, Packed, Packer};
 pub use record::{Count, Ending, LONGEST_WAIT, NameKind, Outcome, Record};
 pub use storage::{Origin, Timeline};

@@ -8,7 +8,7 @@
 //! follows its length as a varint. A record with no tap has that of the one before.
 
 use bytes::Bytes;
-use seine_model::{Addr, Endpoints, put_varint, take_varint};
+use seine_model::{Addr, Endpoints, prefetch, put_varint, take_varint};
 use serde::{Deserialize, Serialize};
 
 use crate::{Count, Ending, NameKind, Outcome, Record};
@@ -117,8 +117,40 @@ impl Packed {
 
     /// In no order. It ends early at bytes that no packer wrote.
     pub fn iter(&self) -> impl Iterator<Item = Record<'_>> {
-        let (mut unread, mut tap) = (&self.bytes[..], "");
-        std::iter::from_fn(move || take_record(&mut unread, &mut tap))
+        self.marked().map(|(record, _)| record)
+    }
+
+    /// The same, each with the mark by which it is read again.
+    pub fn marked(&self) -> impl Iterator<Item = (Record<'_>, Mark<'_>)> {
+        let mut next = Mark { unread: &self.bytes, tap: "" };
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let mark = next;
+                Some((take_record(&mut next.unread, &mut next.tap)?, mark))
+            },
+        )
+    }
+}
+
+/// Where a record is packed. It takes a fifth of the record's room.
+#[derive(Clone, Copy)]
+pub struct Mark<'a> {
+    unread: &'a [u8],
+    /// That of the record before.
+    tap: &'a str,
+}
+
+impl<'a> Mark<'a> {
+    #[inline(always)]
+    pub fn prefetch(self) {
+        prefetch(self.unread.as_ptr());
+        prefetch(self.unread.as_ptr().wrapping_add(64));
+    }
+
+    #[inline(always)]
+    pub fn record(mut self) -> Record<'a> {
+        take_record(&mut self.unread, &mut self.tap).expect("it has been read before")
     }
 }
 
@@ -129,13 +161,13 @@ fn take<const N: usize>(unread: &mut &[u8]) -> Option<[u8; N]> {
     Some(*first)
 }
 
-#[inline]
+#[inline(always)]
 fn take_text<'a>(unread: &mut &'a [u8]) -> Option<&'a str> {
     let len = take_varint(unread)?.try_into().ok()?;
     str::from_utf8(unread.split_off(..len)?).ok()
 }
 
-#[inline]
+#[inline(always)]
 fn take_record<'a>(unread: &mut &'a [u8], tap: &mut &'a str) -> Option<Record<'a>> {
     let head = u64::from_le_bytes(take(unread)?);
     let [bits, kinds, client_port, server_port] = [0, 16, 32, 48].map(|at| (head >> at) as u16);
@@ -148,8 +180,8 @@ fn take_record<'a>(unread: &mut &'a [u8], tap: &mut &'a str) -> Option<Record<'a
     let due = u64::from_le_bytes(take(unread)?);
     let end = due.wrapping_sub(take_varint(unread)?);
     let start = end.wrapping_sub(take_varint(unread)?);
-    let mut count = || Some(Count { packets: take_varint(unread)?, bytes: take_varint(unread)? });
-    let (to_server, to_client) = (count()?, count()?);
+    let to_server = Count { packets: take_varint(unread)?, bytes: take_varint(unread)? };
+    let to_client = Count { packets: take_varint(unread)?, bytes: take_varint(unread)? };
     if bits & TAP != 0 {
         *tap = take_text(unread)?;
     }
@@ -200,7 +232,7 @@ fn records_come_back_as_they_were_packed() {
     let (records, mut packer) = ([plain, rich, Record { tap: "", ..plain }], Packer::default());
     records.iter().for_each(|record| packer.push(record));
     assert_eq!(packer.clone().finish().iter().collect::<Vec<_>>(), records);
-    assert!(packer.cut().iter().eq(records));
+    assert!(packer.cut().marked().map(|(_, mark)| mark.record()).eq(records));
     for _ in 0..2 {
         packer.push(&plain);
         assert!(packer.cut().iter().eq([plain]));

@@ -13,16 +13,20 @@ pub(super) struct Column {
     pub values: Values,
 }
 
+/// Each adds its value of every record. A call for each would cost more than the value.
+type GetNumbers = fn(&[Record], &mut Vec<i64>);
+type GetTexts = for<'a> fn(&[Record<'a>], &mut Vec<&'a str>);
+
 pub(super) enum Values {
     Number {
         width: Width,
         packing: Packing,
-        get: fn(&Record) -> u64,
+        get: GetNumbers,
         set: fn(&mut Record, u64),
     },
     /// Always with a dictionary.
     Text {
-        get: for<'a> fn(&Record<'a>) -> &'a str,
+        get: GetTexts,
         set: for<'a> fn(&mut Record<'a>, &'a str),
     },
 }
@@ -66,7 +70,7 @@ const fn number(
     name: &'static str,
     width: Width,
     packing: Packing,
-    get: fn(&Record) -> u64,
+    get: GetNumbers,
     set: fn(&mut Record, u64),
 ) -> Column {
     Column { name, only_if_wide: None, values: Values::Number { width, packing, get, set } }
@@ -74,25 +78,29 @@ const fn number(
 
 const fn text(
     name: &'static str,
-    get: for<'a> fn(&Record<'a>) -> &'a str,
+    get: GetTexts,
     set: for<'a> fn(&mut Record<'a>, &'a str),
 ) -> Column {
     Column { name, only_if_wide: None, values: Values::Text { get, set } }
 }
 
+macro_rules! each {
+    (|$it:ident| $value:expr) => {
+        |records, values| values.extend(records.iter().map(|$it| $value))
+    };
+}
+
 macro_rules! field {
     ($name:literal, $width:expr, $packing:expr, $($path:ident).+) => {
-        number($name, $width, $packing, |it| it.$($path).+.into(), |it, n| it.$($path).+ = n as _)
+        number($name, $width, $packing, each!(|it| it.$($path).+ as i64), |it, n| it.$($path).+ = n as _)
     };
 }
 
 macro_rules! named {
     ($name:literal, $field:ident, $kind:ident) => {
-        text(
-            $name,
-            |it| it.$field.name(),
-            |it, name| it.$field = $kind::named(name).unwrap_or_default(),
-        )
+        text($name, each!(|it| it.$field.name()), |it, name| {
+            it.$field = $kind::named(name).unwrap_or_default()
+        })
     };
 }
 
@@ -131,7 +139,7 @@ macro_rules! address {
                 concat!(stringify!($end), $part),
                 $width,
                 $packing,
-                |it| $get(it.ends.$end.0),
+                each!(|it| $get(it.ends.$end.0) as i64),
                 |it, n| it.ends.$end = $set(it.ends.$end.0, n),
             )
         }
@@ -146,13 +154,15 @@ pub(super) const COLUMNS: [Column; 24] = [
     address!(server, ip4, Dictionary),
     address!(server, high, Plain),
     address!(server, low, Plain),
-    text("name", |it| it.name, |it, name| it.name = name),
-    number("start", Micros, Delta, |it| it.start / 1000, |it, n| it.start = n.wrapping_mul(1000)),
+    text("name", each!(|it| it.name), |it, name| it.name = name),
+    number("start", Micros, Delta, each!(|it| (it.start / 1000) as i64), |it, n| {
+        it.start = n.wrapping_mul(1000)
+    }),
     number(
         "duration_us",
         U64,
         Plain,
-        |it| (it.end / 1000).saturating_sub(it.start / 1000),
+        each!(|it| (it.end / 1000).saturating_sub(it.start / 1000) as i64),
         |it, n| {
             it.end = it.start.wrapping_add(n.wrapping_mul(1000));
             it.due = it.end;
@@ -170,15 +180,11 @@ pub(super) const COLUMNS: [Column; 24] = [
     named!("outcome", outcome, Outcome),
     named!("ending", ending, Ending),
     named!("name_kind", name_kind, NameKind),
-    number(
-        "continued",
-        U8,
-        Dictionary,
-        |it| it.is_continued.into(),
-        |it, n| it.is_continued = n != 0,
-    ),
-    text("tap", |it| it.tap, |it, tap| it.tap = tap),
-    text("answers", |it| it.answers, |it, answers| it.answers = answers),
+    number("continued", U8, Dictionary, each!(|it| i64::from(it.is_continued)), |it, n| {
+        it.is_continued = n != 0
+    }),
+    text("tap", each!(|it| it.tap), |it, tap| it.tap = tap),
+    text("answers", each!(|it| it.answers), |it, answers| it.answers = answers),
 ];
 
 impl Column {

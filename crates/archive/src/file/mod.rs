@@ -12,11 +12,14 @@
 
 mod chunk;
 mod columns;
+mod contents;
+mod dictionary;
 mod group;
 mod read;
 mod write;
 
 pub(crate) use columns::End;
+pub(crate) use contents::Contents;
 pub(crate) use group::{Group, Rows};
 pub(crate) use read::Reader;
 pub(crate) use write::write;

@@ -4,36 +4,38 @@ use std::thread;
 use bytes::Bytes;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
-use parquet::data_type::ByteArray;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{KeyValue, ParquetMetaData};
 use parquet::file::properties::{BloomFilterPosition, EnabledStatistics, WriterProperties};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
-use seine_history::Record;
 
 use super::columns::{COLUMNS, Column, DURATION, End, Packing, START, Values};
-use super::{FORMAT, FORMAT_KEY, footer_bytes, seal};
+use super::dictionary::Dictionary;
+use super::{Contents, FORMAT, FORMAT_KEY, footer_bytes, seal};
 use crate::note::Note;
 
 /// A search reads whole column chunks, and unpacks whole pages.
 const GROUP_ROWS: usize = 1 << 16;
-const PAGE_ROWS: usize = 1 << 13;
+pub(super) const PAGE_ROWS: usize = 1 << 13;
 /// So many records stay in the cache while each column takes its part.
-const BLOCK_ROWS: usize = 256;
+const BLOCK_ROWS: usize = 512;
+/// Those of a block of nulls, and of values.
+const LEVELS: [[i16; BLOCK_ROWS]; 2] = [[0; _], [1; _]];
+pub(super) const ZSTD_LEVEL: i32 = 1;
 const MOST_THREADS: usize = 4;
 const FALSE_HITS: f64 = 0.02;
 
 /// A row group's column chunks.
 type Encoded = Vec<(Bytes, ColumnCloseResult)>;
 
-pub(crate) fn write(records: &[Record], note: &Note) -> Result<Vec<u8>> {
+pub(crate) fn write(mut contents: Contents, note: &Note) -> Result<Vec<u8>> {
     let fields = String::from_iter(COLUMNS.iter().map(|column| column.declaration()));
     let schema = Arc::new(parse_message_type(&format!("message flow {{ {fields} }}"))?);
-    let (file, properties) = (Vec::with_capacity(records.len() * 32), Arc::new(properties()?));
+    let (file, properties) = (Vec::with_capacity(contents.len() * 32), Arc::new(properties()?));
     let mut writer = SerializedFileWriter::new(file, schema, properties.clone())?;
-    let (schema, orders) = (writer.schema_descr().clone(), by_client(records));
+    let (schema, orders) = (writer.schema_descr().clone(), contents.take_orders());
     let groups = [false, true].into_iter().zip(&orders).flat_map(|(is_wide, order)| {
         let rows = order.len().div_ceil(order.len().div_ceil(GROUP_ROWS).max(1));
         order.chunks(rows.max(1)).map(move |rows| (is_wide, rows))
@@ -44,12 +46,10 @@ pub(crate) fn write(records: &[Record], note: &Note) -> Result<Vec<u8>> {
         // Each thread takes every so many groups, and they are appended in turn.
         let start = |first| {
             let ((done, encoded), own) = (mpsc::channel(), groups[first..].iter().step_by(threads));
-            let (schema, properties) = (&schema, &properties);
+            let (contents, schema, properties) = (&contents, &schema, &properties);
             scope.spawn(move || {
-                let mut cells = COLUMNS.each_ref().map(|_| Cells::default());
-                own.copied().try_for_each(|(is_wide, rows)| {
-                    gather(records, rows, is_wide, &mut cells);
-                    done.send(encode(&mut cells, rows.len(), is_wide, schema, properties)).ok()
+                own.copied().try_for_each(|group| {
+                    done.send(encode(contents, group, schema, properties)).ok()
                 })
             });
             encoded
@@ -67,28 +67,80 @@ pub(crate) fn write(records: &[Record], note: &Note) -> Result<Vec<u8>> {
     sealed(std::mem::take(writer.inner_mut()), &metadata, note)
 }
 
+/// One column's part of a row group, as it is written.
+enum Chunk<'a> {
+    Usual(Box<ColumnWriter<'a>>),
+    Dictionary(Dictionary<'a>),
+}
+
 fn encode(
-    cells: &mut [Cells],
-    rows: usize,
-    is_wide: bool,
+    contents: &Contents,
+    (is_wide, rows): (bool, &[u32]),
     schema: &SchemaDescriptor,
     properties: &Arc<WriterProperties>,
 ) -> Result<Encoded> {
-    let encode = |((column, cells), descriptor): ((&Column, &mut Cells), &ColumnDescPtr)| {
-        let mut chunk = TrackedWrite::new(Vec::new());
-        let pages = Box::new(SerializedPageWriter::new(&mut chunk));
-        let mut writer = get_column_writer(descriptor.clone(), properties.clone(), pages);
-        let levels = column.only_if_wide.map(|it| vec![i16::from(it == is_wide); rows]);
-        cells.write(&mut writer, levels.as_deref())?;
-        let closed = writer.close()?;
-        Ok((chunk.into_inner()?.into(), closed))
+    let mut sinks = COLUMNS.each_ref().map(|_| TrackedWrite::new(Vec::new()));
+    let begin = |((column, descriptor), sink): ((&Column, &ColumnDescPtr), _)| {
+        let (pages, descriptor) = (Box::new(SerializedPageWriter::new(sink)), descriptor.clone());
+        match column.values {
+            Values::Text { .. } => Chunk::Dictionary(Dictionary::new(descriptor, pages)),
+            Values::Number { packing: Packing::Dictionary, .. }
+                if column.only_if_wide.is_none() =>
+            {
+                Chunk::Dictionary(Dictionary::new(descriptor, pages))
+            }
+            _ => Chunk::Usual(get_column_writer(descriptor, properties.clone(), pages).into()),
+        }
     };
-    COLUMNS.iter().zip(cells).zip(schema.columns()).map(encode).collect()
+    let mut chunks =
+        Vec::from_iter(COLUMNS.iter().zip(schema.columns()).zip(&mut sinks).map(begin));
+    let (mut block, mut numbers, mut texts) = (Vec::new(), Vec::new(), Vec::new());
+    for rows in rows.chunks(BLOCK_ROWS) {
+        contents.read(rows, &mut block);
+        for (column, chunk) in COLUMNS.iter().zip(&mut chunks) {
+            match column.values {
+                _ if column.is_null(is_wide) => {}
+                Values::Number { get, .. } => get(&block, &mut numbers),
+                Values::Text { get, .. } => get(&block, &mut texts),
+            }
+            match chunk {
+                Chunk::Dictionary(dictionary) if texts.is_empty() => dictionary.add(&numbers)?,
+                Chunk::Dictionary(dictionary) => dictionary.add(&texts)?,
+                Chunk::Usual(writer) => {
+                    let levels = column.only_if_wide.map(|it| &LEVELS[usize::from(it == is_wide)]);
+                    write_numbers(writer, &numbers, levels.map(|it| &it[..rows.len()]))?;
+                }
+            }
+            numbers.clear();
+            texts.clear();
+        }
+    }
+    let close = |chunk| match chunk {
+        Chunk::Usual(writer) => ColumnWriter::close(*writer),
+        Chunk::Dictionary(dictionary) => dictionary.close(),
+    };
+    let closed = chunks.into_iter().map(close).collect::<Result<Vec<_>>>()?;
+    sinks.into_iter().zip(closed).map(|(sink, it)| Ok((sink.into_inner()?.into(), it))).collect()
+}
+
+fn write_numbers(
+    writer: &mut ColumnWriter,
+    numbers: &[i64],
+    levels: Option<&[i16]>,
+) -> Result<usize> {
+    match writer {
+        ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(numbers, levels, None),
+        ColumnWriter::Int32ColumnWriter(writer) => {
+            let numbers = Vec::from_iter(numbers.iter().map(|&number| number as i32));
+            writer.write_batch(&numbers, levels, None)
+        }
+        _ => unreachable!("no column of numbers has another type"),
+    }
 }
 
 fn properties() -> Result<WriterProperties> {
     let mut builder = WriterProperties::builder()
-        .set_compression(Compression::ZSTD(ZstdLevel::try_new(1)?))
+        .set_compression(Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL)?))
         .set_data_page_row_count_limit(PAGE_ROWS)
         .set_write_batch_size(PAGE_ROWS)
         // A search takes a dictionary for all of its chunk's values.
@@ -119,73 +171,6 @@ fn properties() -> Result<WriterProperties> {
         }
     }
     Ok(builder.build())
-}
-
-/// The places of the IPv4 records and of the wide ones, each by client and time.
-fn by_client(records: &[Record]) -> [Vec<u32>; 2] {
-    let (mut narrow, mut wide) = (Vec::with_capacity(records.len()), Vec::new());
-    for (record, at) in records.iter().zip(0..) {
-        let (client, rest) = (record.ends.client, u128::from(record.start) << 32 | at);
-        match client.is_v4() && record.ends.server.is_v4() {
-            true => narrow.push(client.0 << 96 | rest),
-            false => wide.push((client, rest)),
-        }
-    }
-    narrow.sort_unstable();
-    wide.sort_unstable();
-    [narrow.iter().map(|key| *key as u32).collect(), wide.iter().map(|key| key.1 as u32).collect()]
-}
-
-/// One column's values in a row group.
-#[derive(Default)]
-struct Cells {
-    /// For a text, where it ends in `text`.
-    numbers: Vec<i64>,
-    text: Vec<u8>,
-}
-
-fn gather(records: &[Record], rows: &[u32], is_wide: bool, cells: &mut [Cells]) {
-    let mut block = Vec::with_capacity(BLOCK_ROWS);
-    for rows in rows.chunks(BLOCK_ROWS) {
-        block.clear();
-        block.extend(rows.iter().map(|&at| records[at as usize]));
-        block.iter().for_each(|record| seine_model::prefetch(record.name.as_ptr()));
-        for (column, Cells { numbers, text }) in COLUMNS.iter().zip(&mut *cells) {
-            match column.values {
-                _ if column.is_null(is_wide) => {}
-                Values::Number { get, .. } => numbers.extend(block.iter().map(|it| get(it) as i64)),
-                Values::Text { get, .. } => numbers.extend(block.iter().map(|it| {
-                    text.extend_from_slice(get(it).as_bytes());
-                    text.len() as i64
-                })),
-            }
-        }
-    }
-}
-
-impl Cells {
-    /// Leaves it empty.
-    fn write(&mut self, writer: &mut ColumnWriter, levels: Option<&[i16]>) -> Result<()> {
-        match writer {
-            ColumnWriter::Int64ColumnWriter(writer) => {
-                writer.write_batch(&self.numbers, levels, None)
-            }
-            ColumnWriter::Int32ColumnWriter(writer) => {
-                let numbers = Vec::from_iter(self.numbers.iter().map(|&number| number as i32));
-                writer.write_batch(&numbers, levels, None)
-            }
-            ColumnWriter::ByteArrayColumnWriter(writer) => {
-                let (text, mut start) = (Bytes::from(std::mem::take(&mut self.text)), 0);
-                let cut =
-                    |&end: &i64| text.slice(std::mem::replace(&mut start, end as usize)..start);
-                let texts = Vec::from_iter(self.numbers.iter().map(cut).map(ByteArray::from));
-                writer.write_batch(&texts, levels, None)
-            }
-            _ => unreachable!("no column has another type"),
-        }?;
-        self.numbers.clear();
-        Ok(())
-    }
 }
 
 fn sealed(mut file: Vec<u8>, metadata: &ParquetMetaData, note: &Note) -> Result<Vec<u8>> {
