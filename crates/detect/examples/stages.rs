@@ -46,6 +46,8 @@ impl Updates for Totals {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
+    // As on a node with room.
+    seine_rows::Packing::set_memory_share(0.0);
     let argument = |n, default: &str| std::env::args().nth(n).unwrap_or(default.into());
     let taps = open(&argument(1, "rate=2M,seconds=5"))?;
     let sharder = Sharder::new(1, argument(2, "256").parse()?);

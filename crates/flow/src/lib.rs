@@ -21,7 +21,6 @@ mod history;
 mod key;
 mod life;
 mod memories;
-mod merge;
 mod output;
 mod plan;
 mod ranking;

@@ -7,7 +7,7 @@
 use std::hint::select_unpredictable;
 
 use seine_model::{
-    Arrival, Burst, EventKind, Limits, Narrow, Series, Time, Wide, mark, proto, tcp,
+    Arrival, Burst, EventKind, Limits, Merger, Narrow, Series, Time, Wide, mark, proto, tcp,
 };
 
 use crate::Config;
@@ -16,7 +16,6 @@ use crate::flow::{Flow, bit, heed, is_within_skew, of};
 use crate::flows::Flows;
 use crate::key::Ends;
 use crate::life::{CONTROL, PINGS, UNSETTLED};
-use crate::merge::Merger;
 use crate::steps::Case;
 use crate::tcp::PREFETCH_DEPTH;
 use crate::timers::{Purpose, Timer};

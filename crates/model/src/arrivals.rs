@@ -382,6 +382,12 @@ impl Burst {
         }
     }
 
+    #[inline(always)]
+    pub fn fragment_at(&self, arrival: u32) -> Option<Fragment> {
+        let at = self.fragments.binary_search_by_key(&arrival, |it| it.0).ok()?;
+        Some(self.fragments[at].1)
+    }
+
     pub fn wrapper_of(&self, arrival: u32) -> Option<Wrapper> {
         let at = self.wrappers.binary_search_by_key(&arrival, |it| it.0).ok()?;
         Some(self.wrappers[at].1)

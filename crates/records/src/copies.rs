@@ -58,15 +58,20 @@ impl Copies {
 
     #[inline(always)]
     pub fn is_copy(&mut self, table: &mut Table, slot: Slot, sight: &Sight) -> bool {
-        let flow = &mut table[slot];
-        if !is_recent(flow.last, sight.stamp.time) || !flow.has(bit::KNOWN) {
+        !self.note_if_alone(&mut table[slot], sight) && self.is_copy_elsewhere(table, slot, sight)
+    }
+
+    /// Takes a packet whose side has lately shown at no other place. Says whether it is one.
+    #[inline(always)]
+    pub fn note_if_alone(&mut self, flow: &mut Flow, sight: &Sight) -> bool {
+        if !is_recent(flow.last, sight.stamp.time) | !flow.has(bit::KNOWN) {
             self.begin(flow);
-        } else if flow.has(bit::SHARED) || flow.places[sight.side] != sight.place {
-            return self.is_copy_elsewhere(table, slot, sight);
+        } else if flow.has(bit::SHARED) | (flow.places[sight.side] != sight.place) {
+            return false;
         }
         flow.places[sight.side] = sight.place;
         self.note(flow, sight);
-        false
+        true
     }
 
     #[inline(never)]

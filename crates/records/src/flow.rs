@@ -1,8 +1,6 @@
 //! What is kept of one flow, what a packet does to that, and when its record is due.
 
-use std::fmt::Write;
 use std::hint::select_unpredictable;
-use std::net::IpAddr;
 
 use seine_history::{Ending, LONGEST_WAIT, NameKind, Outcome};
 use seine_model::{
@@ -10,7 +8,7 @@ use seine_model::{
 };
 use seine_protocols::Answer;
 
-use crate::text::Text;
+use crate::text::{Text, Texts};
 use crate::wheel::{tick_at_or_before, tick_from};
 
 /// The silence after which a flow is written that is closed, or a bare try of TCP, or an answered look-up.
@@ -76,7 +74,7 @@ pub struct Sight {
 }
 
 /// Two cache lines. The counts, `start`, `tap`, `rank` and `tie` are of its next record.
-#[derive(Clone, Default)]
+#[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
 pub struct Flow {
     pub last: Time,
@@ -84,7 +82,6 @@ pub struct Flow {
     pub armed: Time,
     pub start: Time,
     pub bytes: [u64; 2],
-    /// Its name, and then any addresses that DNS has answered, each after a space.
     pub text: Text,
     pub packets: [u32; 2],
     /// Of each side's latest packet.
@@ -198,6 +195,12 @@ impl Flow {
         if silent <= long { (silent, ending) } else { (long, Ending::Lasting) }
     }
 
+    /// Whether the wheel's visit has come. A blank one awaits none.
+    #[inline(always)]
+    pub fn is_due(&self, now: Time) -> bool {
+        (self.armed <= now) & (self.has(bit::KNOWN) | (self.armed != 0))
+    }
+
     /// Whether all that the packet does is to add to the counts.
     #[inline(always)]
     pub fn is_quiet(&self, sight: &Sight) -> bool {
@@ -219,9 +222,9 @@ impl Flow {
     /// Counts a packet that is no copy. Gives the record that it ends, if it is a new connection's or has
     /// another name.
     #[inline(always)]
-    pub fn take(&mut self, sight: &Sight, note: Option<Note>) -> Option<Self> {
+    pub fn take(&mut self, sight: &Sight, note: Option<Note>, texts: &mut Texts) -> Option<Self> {
         let mut ended = None;
-        if self.is_tcp() && self.has(bit::KNOWN) && self.is_replaced_by(sight) {
+        if self.is_replaced_by(sight) {
             self.set(bit::CLOSED, true);
             ended = self.set_apart();
             self.forget();
@@ -230,48 +233,52 @@ impl Flow {
             self.begin(sight);
         }
         if let Some(note) = note {
-            ended = ended.or(self.take_note(note));
+            ended = ended.or(self.take_note(note, texts));
         }
+        self.go_on_with(sight);
+        ended
+    }
+
+    /// The same for a packet that has no note, and does not replace it.
+    #[inline(always)]
+    pub fn take_plainly(&mut self, sight: &Sight) {
+        if !self.has(bit::KNOWN) {
+            self.begin(sight);
+        }
+        self.go_on_with(sight);
+    }
+
+    #[inline(always)]
+    fn go_on_with(&mut self, sight: &Sight) {
         match self.is_tcp() {
             true => self.follow(sight),
             false => self.set(bit::SPOKE << sight.side, true),
         }
         self.add(sight, (1, sight.ip_len.into()));
-        ended
     }
 
     #[inline(never)]
-    fn take_note(&mut self, note: Note) -> Option<Self> {
+    fn take_note(&mut self, note: Note, texts: &mut Texts) -> Option<Self> {
         if let Note::Unfinished(opening) = note {
             // A request may be for another host than the last. A hello is for the same.
             let is_known = opening == Opening::Hello && self.name_kind() == NameKind::Tls;
-            return if is_known { None } else { self.rename(kind_of(opening), Box::default()) };
+            return if is_known { None } else { self.rename(kind_of(opening), Text::default()) };
         } else if matches!(note, Note::LateName(opening, _) if !self.awaits_name(opening)) {
             return None;
         }
         let Note::DnsAnswer(answer) = note else {
-            let (kind, name) = name_in(note).filter(|(_, name)| **name != *self.texts().0)?;
-            return self.rename(kind, name);
+            let (kind, name) = name_in(note)?;
+            return self.rename(kind, texts.add_name(name, self.text)?);
         };
-        let name = self.texts().0;
+        let (name, is_of_dns) = (texts.parts(self.text).0, self.name_kind() == NameKind::Dns);
         let mut ended = None;
         // Its query has not shown, or another has followed that.
-        if !name.is_empty() && !Answer::is_for(answer, name) || self.text.is_empty() {
-            ended = self.rename(NameKind::Dns, Box::default());
+        if !name.is_empty() && !Answer::is_for(answer, name) || self.text.is_empty() || !is_of_dns {
+            ended = self.rename(NameKind::Dns, Text::default());
         } else if self.text.len() > FULL_TEXT_BYTES {
             ended = self.set_apart();
         }
-        let mut text = String::with_capacity(self.text.len() + 4 * answer.len());
-        text.push_str(&self.text);
-        let (answers_at, known) = (self.texts().0.len(), text.len());
-        for address in Answer::addresses(answer) {
-            let start = text.len();
-            _ = write!(text, " {}", IpAddr::from(address));
-            if text[answers_at..known].split(' ').any(|it| it == &text[start + 1..]) {
-                text.truncate(start);
-            }
-        }
-        self.text = text.into();
+        self.text = texts.add_answers(self.text, Answer::addresses(answer));
         ended
     }
 
@@ -284,29 +291,23 @@ impl Flow {
 
     /// The record of a further message in the packet that it has just taken.
     #[cold]
-    pub fn beside(&self, sight: &Sight, note: Note) -> Option<Self> {
+    pub fn beside(&self, sight: &Sight, note: Note, texts: &mut Texts) -> Option<Self> {
         let mut other =
             Self { armed: 0, packets: [0; 2], bytes: [0; 2], text: Text::default(), ..*self };
-        other.take_note(note);
+        other.take_note(note, texts);
         other.add(sight, (0, 0));
         other.set(bit::APART | bit::CONTINUED, true);
-        (!other.text.is_empty() && *other.text != *self.text).then_some(other)
+        (!other.text.is_empty() && texts.whole(other.text) != texts.whole(self.text))
+            .then_some(other)
     }
 
     /// Gives the record of what it has had under another name.
-    fn rename(&mut self, kind: NameKind, name: Box<str>) -> Option<Self> {
+    fn rename(&mut self, kind: NameKind, name: Text) -> Option<Self> {
         let ended = if self.text.is_empty() { None } else { self.set_apart() };
-        self.text = name.into();
+        self.text = name;
         self.set(bit::NAME_KIND, false);
         self.set(u32::from(kind.bits()) << bit::NAME_KIND.trailing_zeros(), true);
         ended
-    }
-
-    /// Its name, and its answers.
-    #[inline]
-    pub fn texts(&self) -> (&str, &str) {
-        let parted = (self.name_kind() == NameKind::Dns).then(|| self.text.split_once(' '));
-        parted.flatten().unwrap_or((&self.text, ""))
     }
 
     /// Adds packets and their bytes, and no more.
@@ -323,11 +324,11 @@ impl Flow {
 
     /// A slower tap may bring a connection's own SYN after the rest of it.
     #[inline(always)]
-    fn is_replaced_by(&self, sight: &Sight) -> bool {
+    pub fn is_replaced_by(&self, sight: &Sight) -> bool {
         let is_syn = sight.flags & (tcp::SYN | tcp::ACK | tcp::RST) == tcp::SYN;
         let is_young =
             sight.stamp.time <= self.start.saturating_add(SKEW) && !self.has(bit::CONTINUED);
-        is_syn
+        is_syn & self.is_tcp() & self.has(bit::KNOWN)
             && match is_young {
                 true => self.has(bit::CLOSED) && self.has(bit::SYN),
                 false => self.has(bit::CLOSED | bit::WENT_ON),
@@ -374,7 +375,7 @@ impl Flow {
 
     #[cold]
     fn set_apart(&mut self) -> Option<Self> {
-        let mut apart = self.has_counts().then(|| Self { armed: 0, ..self.clone() })?;
+        let mut apart = self.has_counts().then(|| Self { armed: 0, ..*self })?;
         apart.set(bit::APART, true);
         self.go_on(Ending::Lasting);
         Some(apart)
@@ -386,11 +387,7 @@ impl Flow {
         if self.has(bit::APART) {
             return self.forget();
         }
-        if let (name, answers) = self.texts()
-            && !answers.is_empty()
-        {
-            self.text = name.into();
-        }
+        self.text = self.text.without_answers();
         let paused = u32::from(ending == Ending::Idle) * bit::PAUSED;
         self.set_state(self.state() & !bit::both(bit::QUIET) | bit::CONTINUED | paused);
     }
@@ -426,25 +423,12 @@ fn kind_of(opening: Opening) -> NameKind {
     }
 }
 
-/// As a record has it.
-fn name_in(note: Note) -> Option<(NameKind, Box<str>)> {
-    let (kind, name) = match note {
-        Note::DnsName(name) => (NameKind::Dns, name),
-        Note::TlsName(name) => (NameKind::Tls, name),
-        Note::HttpName(name) => (NameKind::Http, name),
-        Note::LateName(opening, name) => (kind_of(opening), name),
-        _ => return None,
-    };
-    let name = name.strip_suffix(b".").unwrap_or(name);
-    let is_plain = |byte: &u8| byte.is_ascii_graphic() & (*byte != b'\\');
-    let mut text = match name.iter().fold(true, |all, byte| all & is_plain(byte)) {
-        true => name.to_vec(),
-        false => {
-            let each =
-                |byte| if is_plain(byte) { vec![*byte] } else { format!("\\x{byte:02x}").into() };
-            name.iter().flat_map(each).collect()
-        }
-    };
-    text.make_ascii_lowercase();
-    Some((kind, String::from_utf8(text).ok().filter(|text| !text.is_empty())?.into()))
+fn name_in(note: Note<'_>) -> Option<(NameKind, &[u8])> {
+    match note {
+        Note::DnsName(name) => Some((NameKind::Dns, name)),
+        Note::TlsName(name) => Some((NameKind::Tls, name)),
+        Note::HttpName(name) => Some((NameKind::Http, name)),
+        Note::LateName(opening, name) => Some((kind_of(opening), name)),
+        _ => None,
+    }
 }

@@ -21,7 +21,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use seine_history::{Count, Ending, Record};
-use seine_model::{Arrival, Burst, Gauge, Note, Stamp, Time, Tuple, Wide, mark};
+use seine_model::{Arrival, Burst, Gauge, Merger, Note, Stamp, Time, Tuple, Wide, mark};
 
 use self::copies::Copies;
 use self::flow::{Flow, Sight, bit};
@@ -29,6 +29,7 @@ use self::fragments::Datagrams;
 use self::hellos::Hellos;
 use self::table::{Slot, Table};
 use self::taps::Taps;
+use self::text::Texts;
 use self::wheel::{Wheel, tick_after};
 
 /// A thread gives up its buffers after a burst with more packets than this.
@@ -59,6 +60,7 @@ struct Scratch {
     slots: Vec<Slot>,
     /// The arrivals that are taken in merge order. Each is how far into the burst it came, above its index.
     stirring: Vec<u64>,
+    merger: Merger,
     stirred: Vec<Slot>,
 }
 
@@ -84,12 +86,8 @@ impl Recorder {
             self.find_flows(burst, scratch);
             self.stir(burst, scratch);
             self.count_quiet(burst, scratch, span.start);
-            scratch.stirring.sort_unstable();
-            for at in scratch.stirring.iter().map(|&it| it as u32) {
-                let slot = scratch.slots[burst.arrivals[at as usize].series as usize];
-                self.table[slot].is_stirred = false;
-                self.take(slot, burst, at, out);
-            }
+            scratch.merger.sort(&mut scratch.stirring);
+            self.take_stirring(burst, scratch, out);
             scratch.stirred.drain(..).for_each(|slot| self.table[slot].is_stirred = false);
             if burst.arrivals.len() > KEPT_SCRATCH {
                 *scratch = Scratch::default();
@@ -156,6 +154,33 @@ impl Recorder {
         }
     }
 
+    #[inline(never)]
+    fn take_stirring(&mut self, burst: &Burst, scratch: &Scratch, out: Out) {
+        let is_plain = self.has_quiet_path;
+        for at in scratch.stirring.iter().map(|&it| it as u32) {
+            let slot = scratch.slots[burst.arrivals[at as usize].series as usize];
+            self.table[slot].is_stirred = false;
+            if !(is_plain && burst.fragment_at(at).is_none() && self.take_plainly(slot, burst, at))
+            {
+                self.take(slot, burst, at, out);
+            }
+        }
+    }
+
+    /// Takes a packet in its turn, if it only steps its flow on. Says whether it could.
+    #[inline(always)]
+    fn take_plainly(&mut self, slot: Slot, burst: &Burst, at: u32) -> bool {
+        let (arrival, gauge) = (&burst.arrivals[at as usize], burst.gauges.of(at as usize));
+        let (sight, flow) = (sight(arrival, gauge, &self.taps), &mut self.table[slot]);
+        let is_odd = gauge.has_note() | gauge.is_again() | flow.is_due(arrival.time);
+        if is_odd | flow.is_replaced_by(&sight) || !self.copies.note_if_alone(flow, &sight) {
+            return false;
+        }
+        flow.take_plainly(&sight);
+        arm(flow, slot, arrival.time, &mut self.wheel);
+        true
+    }
+
     /// The general path, for any packet in its turn.
     #[inline(never)]
     fn take(&mut self, slot: Slot, burst: &Burst, at: u32, out: Out) {
@@ -168,11 +193,9 @@ impl Recorder {
         let now = arrival.time;
         self.settle(slot, now, out);
         if !gauge.is_again() && !self.copies.is_copy(&mut self.table, slot, &sight) {
-            match (burst.fragments.binary_search_by_key(&at, |it| it.0), note) {
-                (Ok(nth), _) => {
-                    self.take_fragment(slot, sight, (burst.fragments[nth].1, note), out)
-                }
-                _ => self.count_with(slot, &sight, note.into_iter().flat_map(Note::parts)),
+            match burst.fragment_at(at) {
+                Some(fragment) => self.take_fragment(slot, sight, (fragment, note), out),
+                None => self.count_with(slot, &sight, note.unwrap_or(Note::Several(&[])).parts()),
             }
         }
         self.arm(slot, now);
@@ -194,7 +217,9 @@ impl Recorder {
             first => self.count(slot, sight, first),
         }
         for note in notes {
-            if let Some(other) = self.table[slot].beside(sight, note) {
+            if let Some(other) =
+                self.table.edit(slot, |flow, texts| flow.beside(sight, note, texts))
+            {
                 let slot = self.table.add_apart(other);
                 self.arm(slot, sight.stamp.time);
             }
@@ -203,7 +228,7 @@ impl Recorder {
 
     #[inline]
     fn count(&mut self, slot: Slot, sight: &Sight, note: Option<Note>) {
-        if let Some(earlier) = self.table.edit(slot, |flow| flow.take(sight, note)) {
+        if let Some(earlier) = self.table.edit(slot, |flow, texts| flow.take(sight, note, texts)) {
             // It waits, since the rules may have had later events than it would be.
             let slot = self.table.add_apart(earlier);
             self.arm(slot, sight.stamp.time);
@@ -211,35 +236,32 @@ impl Recorder {
     }
 
     /// Writes what is due of a flow up to this time and at it, and forgets the flow if that is due.
-    #[inline]
+    #[inline(always)]
     fn settle(&mut self, slot: Slot, now: Time, out: Out) {
-        if self.table[slot].armed > now {
-            return;
+        if self.table[slot].is_due(now) {
+            self.settle_due(slot, now, out);
         }
-        self.table.edit(slot, |flow| {
+    }
+
+    #[inline(never)]
+    fn settle_due(&mut self, slot: Slot, now: Time, out: Out) {
+        self.table.edit(slot, |flow, texts| {
             let armed = std::mem::take(&mut flow.armed);
             while flow.has(bit::KNOWN)
                 && let (due, ending) = flow.due()
                 && due <= now
             {
                 match flow.has_counts() {
-                    true => write(flow, (due.max(armed), ending), &self.taps, out),
+                    true => write(flow, (due.max(armed), ending), (&self.taps, texts), out),
                     false => flow.forget(),
                 }
             }
         });
     }
 
-    /// Sees to it that the wheel visits a flow no later than it is due.
-    #[inline]
+    #[inline(never)]
     fn arm(&mut self, slot: Slot, now: Time) {
-        let flow = &mut self.table[slot];
-        let due = flow.due().0.max(tick_after(now));
-        if flow.armed <= now || due < flow.armed {
-            flow.armed = due;
-            self.wheel.add(due, slot);
-        }
-        flow.judge_quiet();
+        arm(&mut self.table[slot], slot, now, &mut self.wheel);
     }
 
     /// Writes what is due before `until`. No later packet may be older than that, but for a nanosecond.
@@ -259,6 +281,8 @@ impl Recorder {
             let mut forgotten = Vec::with_capacity(slots.len());
             for (at, &slot) in slots.iter().enumerate() {
                 slots.get(at + LOOK_AHEAD).into_iter().for_each(|&it| self.table.prefetch(it));
+                let sooner = slots.get(at + LOOK_AHEAD / 2).map(|&it| self.table[it].text);
+                sooner.into_iter().for_each(|text| self.table.texts.prefetch(text));
                 // It may have been armed for another time since, or have given its slot to another.
                 if self.table[slot].armed != tick {
                     continue;
@@ -280,6 +304,7 @@ impl Recorder {
             self.wheel = Wheel::default();
             self.table.take_all().for_each(|flow| self.adopt(flow, until));
         }
+        self.table.sweep_texts();
     }
 
     /// Takes in a flow of which nothing was due before this time.
@@ -293,9 +318,9 @@ impl Recorder {
     pub fn end_sources(&mut self, now: Time, has_ended: impl Fn(u16) -> bool, out: Out) {
         let ended = self.taps.among_ranked(has_ended);
         self.advance(now, out);
-        self.table.edit_each(|flow| {
+        self.table.edit_each(|flow, texts| {
             if flow.has_counts() && ended[usize::from(flow.last_tap)] {
-                write_early(flow, now, &self.taps, out);
+                write_early(flow, now, (&self.taps, texts), out);
             }
         });
     }
@@ -303,7 +328,9 @@ impl Recorder {
     /// Gives what each flow would have then, if all sources ended. It goes on as if nobody had asked.
     pub fn show_open(&self, now: Time, out: Out) {
         let open = self.table.iter().filter(|flow| flow.has_counts());
-        open.for_each(|flow| write_early(&mut flow.clone(), now, &self.taps, out));
+        open.for_each(|flow| {
+            write_early(&mut { *flow }, now, (&self.taps, &self.table.texts), out)
+        });
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -313,6 +340,17 @@ impl Recorder {
             + self.datagrams.memory_bytes()
             + self.hellos.memory_bytes()
     }
+}
+
+/// Sees to it that the wheel visits a flow no later than it is due.
+#[inline(always)]
+fn arm(flow: &mut Flow, slot: Slot, now: Time, wheel: &mut Wheel) {
+    let due = flow.due().0.max(tick_after(now));
+    if (flow.armed <= now) | (due < flow.armed) {
+        flow.armed = due;
+        wheel.add(due, slot);
+    }
+    flow.judge_quiet();
 }
 
 #[inline(always)]
@@ -334,16 +372,16 @@ fn sight(arrival: &Arrival, gauge: Gauge, taps: &Taps) -> Sight {
     }
 }
 
-fn write_early(flow: &mut Flow, now: Time, taps: &Taps, out: Out) {
+fn write_early(flow: &mut Flow, now: Time, names: (&Taps, &Texts), out: Out) {
     let (due, ending) = flow.due();
     let is_decided = due <= now || flow.has(bit::CLOSED | bit::APART);
-    write(flow, (now, if is_decided { ending } else { Ending::InputEnded }), taps, out);
+    write(flow, (now, if is_decided { ending } else { Ending::InputEnded }), names, out);
 }
 
 #[inline(never)]
-fn write(flow: &mut Flow, (due, ending): (Time, Ending), taps: &Taps, out: Out) {
+fn write(flow: &mut Flow, (due, ending): (Time, Ending), (taps, texts): (&Taps, &Texts), out: Out) {
     let count = |side: usize| Count { packets: flow.packets[side].into(), bytes: flow.bytes[side] };
-    let (name, answers) = flow.texts();
+    let (name, answers) = texts.parts(flow.text);
     let record = Record {
         ends: flow.ends(),
         icmp_type: flow.icmp_type,

@@ -84,7 +84,7 @@ impl Recorder {
             put(out, [back.into(), flow.places[0].into(), flow.places[1].into()]);
         }
         if flow.has(bit::NAME_KIND) {
-            put_text(out, &flow.text);
+            put_text(out, self.table.texts.whole(flow.text));
         }
     }
 
@@ -92,7 +92,8 @@ impl Recorder {
         let mut loaded = Self::load_head(secret, &mut bytes)?;
         while !bytes.is_empty() {
             let (flow, name) = loaded.load_flow(&mut bytes)?;
-            loaded.adopt(Flow { text: name.into(), ..flow }, loaded.now);
+            let text = loaded.table.texts.add_whole(name);
+            loaded.adopt(Flow { text, ..flow }, loaded.now);
         }
         Some(loaded)
     }

@@ -5,12 +5,14 @@ use std::ops::{Index, IndexMut};
 use seine_model::{Wide, folded_multiply, prefetch, split_mix};
 
 use crate::flow::{Flow, bit};
+use crate::text::Texts;
 
 pub type Slot = u32;
 
 const LEAST_PLACES: usize = 16;
 /// A smaller table is never rebuilt.
 const LEAST_SPARSE_SLOTS: usize = 256;
+const SPENT_TEXT_BYTES_PER_FLOW: usize = 8;
 
 pub struct Table {
     pub secret: u64,
@@ -19,14 +21,16 @@ pub struct Table {
     index: Vec<u64>,
     flows: Vec<Flow>,
     free: Vec<Slot>,
-    /// Of all flows' texts. They change only through [`Self::edit`].
+    pub texts: Texts,
+    /// Of those that flows still have, which change only through [`Self::edit`].
     pub text_bytes: usize,
 }
 
 impl Table {
     pub fn new(secret: u64) -> Self {
         let (index, flows, free) = (vec![0; LEAST_PLACES], Vec::new(), Vec::new());
-        Self { secret, seeds: split_mix(!secret), index, flows, free, text_bytes: 0 }
+        let (seeds, texts) = (split_mix(!secret), Texts::default());
+        Self { secret, seeds, index, flows, free, texts, text_bytes: 0 }
     }
 
     #[inline(always)]
@@ -104,7 +108,7 @@ impl Table {
     /// No key leads to it.
     #[inline(always)]
     pub fn add_apart(&mut self, flow: Flow) -> Slot {
-        self.text_bytes += flow.text.heap_bytes();
+        self.text_bytes += flow.text.len();
         let Some(slot) = self.free.pop() else {
             self.flows.push(flow);
             return self.flows.len() as Slot - 1;
@@ -119,16 +123,16 @@ impl Table {
             return self.add_apart(flow);
         }
         let slot = self.find_or_add(&flow.key, self.hash(&flow.key) as u32);
-        self.edit(slot, |blank| *blank = flow);
+        self.edit(slot, |blank, _| *blank = flow);
         slot
     }
 
     #[inline(always)]
-    pub fn edit<T>(&mut self, slot: Slot, edit: impl FnOnce(&mut Flow) -> T) -> T {
+    pub fn edit<T>(&mut self, slot: Slot, edit: impl FnOnce(&mut Flow, &mut Texts) -> T) -> T {
         let flow = &mut self.flows[slot as usize];
-        self.text_bytes -= flow.text.heap_bytes();
-        let outcome = edit(flow);
-        self.text_bytes += flow.text.heap_bytes();
+        self.text_bytes -= flow.text.len();
+        let outcome = edit(flow, &mut self.texts);
+        self.text_bytes += flow.text.len();
         outcome
     }
 
@@ -173,7 +177,7 @@ impl Table {
         self.flows.iter().filter(|flow| flow.armed != 0)
     }
 
-    pub fn edit_each(&mut self, mut edit: impl FnMut(&mut Flow)) {
+    pub fn edit_each(&mut self, mut edit: impl FnMut(&mut Flow, &mut Texts)) {
         for slot in 0..self.flows.len() as Slot {
             if self[slot].armed != 0 {
                 self.edit(slot, &mut edit);
@@ -181,15 +185,27 @@ impl Table {
         }
     }
 
+    /// Drops the texts that no flow has, once they are enough to pay for that.
+    pub fn sweep_texts(&mut self) {
+        if self.texts.len() > 2 * self.text_bytes + SPENT_TEXT_BYTES_PER_FLOW * self.len() {
+            let old = std::mem::take(&mut self.texts);
+            for flow in self.flows.iter_mut().filter(|flow| !flow.text.is_empty()) {
+                flow.text = self.texts.add_copy(&old, flow.text);
+            }
+        }
+    }
+
+    /// It keeps their texts.
     pub fn take_all(&mut self) -> impl Iterator<Item = Flow> + use<> {
         let old = std::mem::replace(self, Self::new(self.secret));
+        self.texts = old.texts;
         old.flows.into_iter().filter(|flow| flow.armed != 0)
     }
 
     /// Room that no flow has had yet is not resident.
     pub fn memory_bytes(&self) -> usize {
         let slots = size_of_val(&self.flows[..]) + size_of_val(&self.free[..]);
-        slots + size_of_val(&self.index[..]) + self.text_bytes
+        slots + size_of_val(&self.index[..]) + self.texts.len()
     }
 }
 

@@ -72,7 +72,7 @@ fn run_with_serials<T>(
         }
         recorder.set_taps(&taps);
         recorder.burst(&burst, first..until, out);
-        let texts = recorder.table.iter().map(|flow| flow.text.heap_bytes());
+        let texts = recorder.table.iter().map(|flow| flow.text.len());
         assert_eq!(recorder.table.text_bytes, texts.sum::<usize>());
         if rng.as_mut().is_some_and(|rng| rng.u8(..8) == 0) {
             let mut saved = Vec::new();
@@ -82,7 +82,10 @@ fn run_with_serials<T>(
         }
     }
     recorder.advance(Time::MAX / 2, out);
-    assert_eq!((recorder.table.len(), recorder.table.text_bytes), (0, 0));
+    assert_eq!(
+        (recorder.table.len(), recorder.table.text_bytes, recorder.table.texts.len()),
+        (0, 0, 0)
+    );
     shown.sort_by_key(|it| it.0);
     shown.into_iter().map(|it| it.1).collect()
 }
@@ -312,6 +315,15 @@ fn answers_are_recorded_once_and_never_under_another_name() {
     let show = |it: &Record| format!("{}: {}", it.name, it.answers);
     let found = records(&Vec::from_iter((0..).zip(messages).map(dns)), show);
     assert_eq!(found, ["a: 0.0.0.1 0.0.0.2 ::6 0.0.0.3", "b: ", ": 0.0.0.4"]);
+}
+
+#[test]
+fn an_answer_never_joins_a_name_of_another_kind() {
+    // The hash of `a`, and one address.
+    let notes = [Note::TlsName(b"a"), Note::DnsAnswer(&[0, b'a', 1, 0, 0, 0, 7])];
+    let sent = (0..).zip(notes).map(|(ms, note)| (packet(ms, proto::UDP, true, 0).0, Some(note)));
+    let found = records(&Vec::from_iter(sent), |it| format!("{}: {}", it.name, it.answers));
+    assert_eq!(found, ["a: ", ": 0.0.0.7"]);
 }
 
 #[test]
