@@ -20,7 +20,8 @@ use crate::tcp::{Connection, Connections, Unopened};
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, earlier};
 
-const VERSION: u8 = 8;
+/// Version 8 had no squeezed segments, and is otherwise the same.
+const VERSION: u8 = 9;
 
 /// The time that a flow has left takes five bytes. This value says that eight more follow.
 const LONG_TIME: Time = (1 << 40) - 1;
@@ -297,7 +298,7 @@ impl<'a> Input<'a> {
             _ => flow.serial = self.number(4)? as u32,
         }
         if flow.has(bit::HAS_CONNECTION)
-            && let (VERSION, [UNOPENED, rest @ ..]) = (self.version, self.bytes)
+            && let (8.., [UNOPENED, rest @ ..]) = (self.version, self.bytes)
         {
             let saved;
             (saved, self.bytes) = rest.split_first_chunk().ok_or(LoadError::Damaged)?;
@@ -305,14 +306,14 @@ impl<'a> Input<'a> {
         } else if flow.has(bit::HAS_CONNECTION) {
             let start = self.bytes;
             let connection = match self.version {
-                VERSION => self.value()?,
+                8.. => self.value()?,
                 6 | 7 => crate::tcp::earlier_v6::load(self)?,
                 _ => crate::tcp::earlier::load(&flow, self)?,
             };
             let connection =
                 Some(connection).filter(Connection::is_sound).ok_or(LoadError::Damaged)?;
             match self.version {
-                VERSION => {
+                8.. => {
                     let saved = &start[..start.len() - self.bytes.len()];
                     connections.attach_loaded(&mut flow, connection, saved);
                 }

@@ -277,19 +277,19 @@ impl Connection {
     ) -> Option<Wait> {
         let limits = &reading.config.limits;
         let outdone = self.replace_copies(&header, bytes)?;
-        self.held.take_all(|Held { header: old, reason, captured }| {
+        self.held.take_all(|held @ Held { header: old, reason, .. }| {
             (*reason, old.from_client, old.seq, old.len)
                 == (Reason::Cut, header.from_client, header.seq, header.len)
-                && captured.len() < bytes.len()
+                && held.captured_len() < bytes.len()
         });
         let wait = match self.reason_to_hold(&header, bytes, reading) {
             Some(reason @ Reason::Cut) => {
-                self.held.push(Held { header, reason, captured: bytes.into() });
+                self.held.push(Held::new(header, reason, bytes));
                 Some(Wait { purpose: Purpose::Hole(header.seq), delay: SKEW })
             }
             Some(reason) => {
                 let is_brief = self.waits_briefly(&header, reason, bytes, reading);
-                self.held.push(Held { header, reason, captured: bytes.into() });
+                self.held.push(Held::new(header, reason, bytes));
                 let is_unheard = header.from_client && self.next_seq(false).is_none();
                 Some(match (is_brief, is_unheard) {
                     (true, _) => Wait::brief(header.seq, limits),
@@ -299,9 +299,10 @@ impl Connection {
             }
             None => self.read((&header, false), bytes, reading).map(|seq| Wait::long(seq, limits)),
         };
-        for segment in outdone {
+        for mut segment in outdone {
             if self.held.has_room(segment.header.len, limits.hole_bytes) {
-                self.held.push(Held { reason: Reason::Outdone, ..segment });
+                segment.reason = Reason::Outdone;
+                self.held.push(segment);
             }
         }
         self.catch_up(reading);

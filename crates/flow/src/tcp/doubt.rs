@@ -139,11 +139,11 @@ impl Connection {
     pub(super) fn replace_copies(&mut self, new: &Header, bytes: &[u8]) -> Option<Vec<Held>> {
         let is_outranked =
             |Held { header: old, .. }: &Held| old.overlaps(new) && new.credit.outranks(old.credit);
-        let holds_try = |bytes| self.audience.conversation.holds_try(bytes);
+        let holds_try = |bytes: &[u8]| self.audience.conversation.holds_try(bytes);
         let is_decoy = self.held.iter().find(|old| is_outranked(old)).is_some_and(|old| {
             (old.header.seq, old.header.len) == (new.seq, new.len)
                 && old.header.credit.is_acceptable()
-                && holds_try(&old.captured)
+                && old.with_bytes(holds_try)
                 && !holds_try(bytes)
         });
         let mut outdone = (!is_decoy).then(|| self.held.take_all(is_outranked))?;

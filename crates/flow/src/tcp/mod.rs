@@ -51,6 +51,7 @@ mod recent;
 mod rest;
 mod routes;
 mod segment;
+mod squeezed;
 mod strays;
 mod successor;
 mod unopened;

@@ -302,7 +302,7 @@ impl Connection {
 
     fn release(&mut self, segment: Held, is_taken: bool, reading: &mut Reading) {
         if is_taken || segment.reason != Reason::Outdone {
-            self.read((&segment.header, true), &segment.captured, reading);
+            segment.with_bytes(|bytes| self.read((&segment.header, true), bytes, reading));
         }
     }
 

@@ -1,14 +1,17 @@
 //! Segments that are held back from their stream, until the other direction has had its turn.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::Bytes;
 
 use super::few::Few;
 use super::segment::{Header, distance};
+use super::squeezed;
 
 /// Every segment of a flow may have to look at each of these.
 pub const MAX_SEGMENTS: usize = 128;
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reason {
     /// It acknowledges bytes that the other direction has not shown yet, or must follow one that does.
     Early,
@@ -24,12 +27,59 @@ pub enum Reason {
     Cut,
 }
 
-#[derive(Serialize, Deserialize)]
+impl Reason {
+    /// In the order of their numbers, which are saved.
+    const ALL: [Self; 6] =
+        [Self::Early, Self::Doubtful, Self::InGap, Self::Outdone, Self::Damaged, Self::Cut];
+}
+
 pub struct Held {
     pub header: Header,
     pub reason: Reason,
-    #[serde(with = "serde_bytes")]
-    pub captured: Box<[u8]>,
+    is_squeezed: bool,
+    stored: Box<[u8]>,
+}
+
+impl Held {
+    /// Beside a saved reason.
+    const SQUEEZED: u8 = 1 << 6;
+
+    pub fn new(header: Header, reason: Reason, captured: &[u8]) -> Self {
+        let (stored, is_squeezed) = squeezed::store(captured, header.len);
+        Self { header, reason, is_squeezed, stored }
+    }
+
+    #[inline]
+    pub fn captured_len(&self) -> usize {
+        if self.is_squeezed { self.header.len as usize } else { self.stored.len() }
+    }
+
+    #[inline(always)]
+    pub fn with_bytes<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
+        squeezed::with_bytes((&self.stored, self.is_squeezed), self.header.len, read)
+    }
+}
+
+impl Serialize for Held {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let bits = self.reason as u8 | (u8::from(self.is_squeezed) * Self::SQUEEZED);
+        (self.header, bits, Bytes::new(&self.stored)).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Held {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (header, bits, stored): (Header, u8, &Bytes) = Deserialize::deserialize(from)?;
+        let (is_squeezed, stored) = (bits & Self::SQUEEZED != 0, Box::from(&stored[..]));
+        let reason = Reason::ALL.get(usize::from(bits & !Self::SQUEEZED));
+        let reason = reason.filter(|_| squeezed::is_sound((&stored, is_squeezed), header.len));
+        Ok(Self {
+            header,
+            reason: *reason.ok_or_else(|| Error::custom("damaged"))?,
+            is_squeezed,
+            stored,
+        })
+    }
 }
 
 /// Those of both directions, in the order of their arrival.
@@ -96,7 +146,7 @@ impl Queue {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         let list = usize::from(!self.is_empty()) * size_of::<Vec<Held>>();
-        self.0.iter().fold(list, |bytes, each| bytes + size_of::<Held>() + each.captured.len())
+        self.0.iter().fold(list, |bytes, each| bytes + size_of::<Held>() + each.stored.len())
     }
 
     pub fn is_sound(&self) -> bool {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::segment::distance;
+use super::squeezed;
 
 /// What a waiting piece costs beyond its bytes.
 const PIECE_OVERHEAD_BYTES: usize = 80;
@@ -71,20 +72,34 @@ impl<'a> Payload<'a> {
 #[derive(Serialize, Deserialize)]
 struct Piece {
     #[serde(with = "serde_bytes")]
-    captured: Box<[u8]>,
+    stored: Box<[u8]>,
     len: u32,
-    starts_segment: bool,
+    /// Up to version 8 it was a `bool`, for the first.
+    bits: u8,
     urgent: Option<u32>,
 }
 
 impl Piece {
+    const STARTS_SEGMENT: u8 = 1;
+    const SQUEEZED: u8 = 2;
+
     fn of(Payload { captured, len, starts_segment, urgent }: Payload) -> Self {
-        Self { captured: captured.into(), len, starts_segment, urgent }
+        let (stored, is_squeezed) = squeezed::store(captured, len);
+        let bits = (u8::from(starts_segment) * Self::STARTS_SEGMENT)
+            | (u8::from(is_squeezed) * Self::SQUEEZED);
+        Self { stored, len, bits, urgent }
     }
 
-    fn payload(&self) -> Payload<'_> {
-        let &Self { ref captured, len, starts_segment, urgent } = self;
-        Payload { captured, len, starts_segment, urgent }
+    fn stored(&self) -> (&[u8], bool) {
+        (&self.stored, self.bits & Self::SQUEEZED != 0)
+    }
+
+    fn read(&self, reader: &mut impl FnMut(Read)) {
+        let (&Self { len, urgent, .. }, starts_segment) =
+            (self, self.bits & Self::STARTS_SEGMENT != 0);
+        squeezed::with_bytes(self.stored(), len, |captured| {
+            Payload { captured, len, starts_segment, urgent }.read(reader)
+        });
     }
 }
 
@@ -103,6 +118,12 @@ impl Waiting {
     fn keep(&mut self, start: u64, payload: Payload) -> Option<u64> {
         let end = start + u64::from(payload.len);
         let end_of = |(at, piece): (&u64, &Piece)| at + u64::from(piece.len);
+        // Most follow all that wait.
+        if start < end && self.pieces.last_key_value().map_or(0, end_of) <= start {
+            self.pieces.insert(start, Piece::of(payload));
+            self.bytes += u64::from(payload.len);
+            return Some(start);
+        }
         let mut at = self.pieces.range(..start).next_back().map_or(0, end_of).max(start);
         let mut holes = Vec::new();
         let later = self.pieces.range(at.min(end)..end).map(|next| (*next.0, end_of(next)));
@@ -256,7 +277,7 @@ impl Stream {
                 }
                 reader(Read::Hole { seq: self.next_seq, len: hole });
             }
-            piece.payload().read(reader);
+            piece.read(reader);
             self.next_seq = self.next_seq.wrapping_add(hole).wrapping_add(piece.len);
             waiting.passed = at + u64::from(piece.len);
             waiting.bytes -= u64::from(piece.len);
@@ -276,7 +297,9 @@ impl Stream {
         let Some(waiting) = &self.waiting else { return true };
         let (mut end, mut bytes) = (waiting.passed, 0);
         waiting.pieces.iter().all(|(&at, piece)| {
-            let fits = (end..1 << 62).contains(&at) && piece.len > 0;
+            let fits = (end..1 << 62).contains(&at)
+                && piece.len > 0
+                && squeezed::is_sound(piece.stored(), piece.len);
             end = at.saturating_add(piece.len.into());
             bytes += u64::from(piece.len);
             fits
@@ -298,7 +321,7 @@ impl<P> OldStream<P> {
     pub fn convert(self, parts: impl Fn(P) -> (Box<[u8]>, u32, bool)) -> Stream {
         let piece = |(at, old)| {
             let (captured, len, starts_segment) = parts(old);
-            (at, Piece { captured, len, starts_segment, urgent: None })
+            (at, Piece { stored: captured, len, bits: starts_segment.into(), urgent: None })
         };
         let waiting = self.waiting.map(|(pieces, passed, bytes)| {
             Box::new(Waiting { pieces: pieces.into_iter().map(piece).collect(), passed, bytes })

@@ -112,3 +112,29 @@ fn a_sample_of_version_7_opens() {
     events.retain(|seen| seen.kind == LoginFailed);
     assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann", b"bob"]);
 }
+
+/// The sample holds a long request behind a hole, and its refusal, which waits for it.
+#[test]
+fn a_sample_of_version_8_opens() {
+    let mut talk = Talk::tcp(80);
+    talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, "GET /");
+    let late = talk.say(UP, "a").trace.pop().unwrap();
+    let junk = "b".repeat(600);
+    talk.say(UP, &format!(" HTTP/1.1\r\nX: {junk}\r\nAuthorization: Basic YW5uOng=\r\n\r\n"));
+    talk.say(DOWN, &format!("HTTP/1.1 401 No\r\nX: {junk}\r\nContent-Length: 0\r\n\r\n"));
+    let mut late = [late];
+    late[0].header.stamp = talk.flags(UP, ACK).trace.pop().unwrap().header.stamp;
+
+    let (mut present, mut events) = (Flows::new(1), Vec::new());
+    feed(&mut present, &talk.trace, &mut events);
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/flows/sample-v8.bin");
+    let sample = std::fs::read(path).unwrap();
+    assert!(saved(&present).len() + 1000 < sample.len(), "filler is left out");
+    for bytes in [sample, saved(&present)] {
+        let mut events = events.clone();
+        assert!(events.iter().all(|seen| seen.kind != LoginFailed));
+        feed(&mut load(&bytes).unwrap(), &late, &mut events);
+        events.retain(|seen| seen.kind == LoginFailed);
+        assert_eq!(Vec::from_iter(events.iter().map(|seen| &seen.text[..])), [b"ann"]);
+    }
+}
