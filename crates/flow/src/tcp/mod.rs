@@ -35,7 +35,6 @@ mod doubt;
 pub mod earlier;
 #[path = "../earlier/tcp_v6.rs"]
 pub mod earlier_v6;
-mod few;
 mod half;
 mod handshake;
 mod identity;

@@ -335,12 +335,12 @@ impl Connection {
     }
 
     fn first_due(&self, readers: &Readers) -> Option<usize> {
-        self.held.iter().find(|each| each.reason == Reason::Early)?;
-        let shown = [true, false].map(|other| self.acknowledged_to(readers, other));
-        let mut awaited = None;
+        let (mut shown, mut awaited) = ([None; 2], None);
         self.held.iter().position(|Held { header, reason, .. }| {
             *reason == Reason::Early
-                && !shown[usize::from(header.from_client)].is_exceeded_by(header.ack)
+                && !shown[usize::from(header.from_client)]
+                    .get_or_insert_with(|| self.acknowledged_to(readers, !header.from_client))
+                    .is_exceeded_by(header.ack)
                 && self.early_before(header, awaited).inspect(|&it| awaited = Some(it)).is_none()
         })
     }

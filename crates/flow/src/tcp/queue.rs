@@ -1,10 +1,11 @@
 //! Segments that are held back from their stream, until the other direction has had its turn.
 
+use std::cell::Cell;
+
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 
-use super::few::Few;
 use super::segment::{Header, distance};
 use super::squeezed;
 
@@ -82,74 +83,182 @@ impl<'de> Deserialize<'de> for Held {
     }
 }
 
-/// Those of both directions, in the order of their arrival.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Queue(Few<Held>);
+/// Those of both directions, in the order of their arrival. It takes one word, since most are empty.
+#[derive(Default)]
+pub struct Queue(Option<Box<Segments>>);
+
+#[derive(Default)]
+struct Segments {
+    all: Vec<Held>,
+    /// On the wire, and as they are stored.
+    bytes: u64,
+    stored_bytes: usize,
+    /// The last answer of [`Queue::whole_from`] for each direction, while that holds.
+    runs: [Cell<Option<Run>>; 2],
+}
+
+/// How far some segments go on from a place without a hole, and where the first of the others starts.
+#[derive(Clone, Copy)]
+struct Run {
+    from: u32,
+    end: i64,
+    apart: i64,
+}
+
+impl Run {
+    /// Those of the other direction count as empty, so that a pass takes no branches.
+    #[inline(always)]
+    fn span(self, from_client: bool, Held { header, reason, .. }: &Held) -> (i64, i64) {
+        let is_own = i64::from((header.from_client == from_client) & (*reason != Reason::Cut));
+        (is_own * distance(self.from, header.seq), is_own * i64::from(header.len))
+    }
+
+    #[inline(always)]
+    fn with(self, (start, len): (i64, i64)) -> Self {
+        let (joined, apart) =
+            ((self.end.max(start + len), self.apart), (self.end, self.apart.min(start)));
+        let (end, apart) = std::hint::select_unpredictable(start <= self.end, joined, apart);
+        Self { end, apart, ..self }
+    }
+
+    /// It is not if a later segment has filled a hole.
+    fn is_final(&self) -> bool {
+        self.apart > self.end
+    }
+
+    #[inline(never)]
+    fn of(all: &[Held], from_client: bool, from: u32) -> Self {
+        let empty = Self { from, end: 0, apart: i64::MAX };
+        let spans = all.iter().map(|held| empty.span(from_client, held));
+        let run = spans.clone().fold(empty, Self::with);
+        if run.is_final() {
+            return run;
+        }
+        let mut spans = Vec::from_iter(spans.filter(|(start, len)| start + len > run.end));
+        spans.sort_unstable();
+        spans.into_iter().fold(Self { end: run.end, ..empty }, Self::with)
+    }
+}
 
 impl Queue {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.is_none()
     }
 
     pub fn has_room(&self, len: u32, max_bytes: u32) -> bool {
-        let bytes: u64 = self.0.iter().map(|each| u64::from(each.header.len)).sum();
-        self.0.len() < MAX_SEGMENTS && bytes + u64::from(len) < max_bytes.into()
+        let bytes = self.0.as_ref().map_or(0, |it| it.bytes);
+        self.iter().len() < MAX_SEGMENTS && bytes + u64::from(len) < max_bytes.into()
     }
 
     pub fn push(&mut self, segment: Held) {
-        self.0.change(|all| all.push(segment));
+        let (own, from_client) = (self.0.get_or_insert_default(), segment.header.from_client);
+        own.bytes += u64::from(segment.header.len);
+        own.stored_bytes += segment.stored.len();
+        let run = own.runs[usize::from(from_client)].get_mut();
+        *run = run.map(|run| run.with(run.span(from_client, &segment))).filter(Run::is_final);
+        own.all.push(segment);
     }
 
+    #[inline]
     pub fn iter(&self) -> std::slice::Iter<'_, Held> {
-        self.0.iter()
+        self.0.as_ref().map_or(&[][..], |it| &it.all).iter()
     }
 
     /// How far those of one direction go on from `seq` without a hole.
     #[inline]
     pub fn whole_from(&self, from_client: bool, seq: u32) -> u32 {
-        // The other direction's count as empty, so that the pass takes no branches.
-        let spans = self.iter().map(|Held { header, reason, .. }| {
-            let is_own = i64::from((header.from_client == from_client) & (*reason != Reason::Cut));
-            (is_own * distance(seq, header.seq), is_own * i64::from(header.len))
-        });
-        // Also gives the first start that it had to pass over.
-        let join = |(end, passed): (i64, i64), (start, len): (i64, i64)| {
-            let (joined, apart) = ((end.max(start + len), passed), (end, passed.min(start)));
-            std::hint::select_unpredictable(start <= end, joined, apart)
-        };
-        let (mut end, passed) = spans.clone().fold((0, i64::MAX), join);
-        if passed <= end {
-            let mut spans = Vec::from_iter(spans.filter(|(start, len)| start + len > end));
-            spans.sort_unstable();
-            (end, _) = spans.into_iter().fold((end, i64::MAX), join);
-        }
-        seq.wrapping_add(end as u32)
+        let Some(own) = &self.0 else { return seq };
+        let known = &own.runs[usize::from(from_client)];
+        let run = known.get().filter(|run| run.from == seq);
+        let run = run.unwrap_or_else(|| Run::of(&own.all, from_client, seq));
+        known.set(Some(run));
+        seq.wrapping_add(run.end as u32)
     }
 
     pub fn set_reason(&mut self, nth: usize, reason: Reason) {
-        self.0[nth].reason = reason;
+        let own = self.0.as_mut().expect("it has that one");
+        (own.all[nth].reason, own.runs) = (reason, Default::default());
     }
 
     pub fn take(&mut self, nth: usize) -> Held {
-        self.0.change(|all| all.remove(nth))
+        let segment = self.0.as_mut().expect("it has that one").all.remove(nth);
+        self.account_for(std::slice::from_ref(&segment));
+        segment
     }
 
     #[inline]
     pub fn take_all(&mut self, test: impl Fn(&Held) -> bool) -> Vec<Held> {
-        if self.is_empty() {
+        let (Some(first), Some(own)) = (self.iter().position(&test), &mut self.0) else {
             return Vec::new();
+        };
+        let taken = Vec::from_iter(own.all.extract_if(first.., |each| test(each)));
+        self.account_for(&taken);
+        taken
+    }
+
+    /// Also gives back the room that is left over.
+    fn account_for(&mut self, taken: &[Held]) {
+        self.0.take_if(|own| own.all.is_empty());
+        let Some(own) = &mut self.0 else { return };
+        for Held { header, stored, .. } in taken {
+            own.bytes -= u64::from(header.len);
+            own.stored_bytes -= stored.len();
+            own.runs[usize::from(header.from_client)].take();
         }
-        self.0.change(|all| all.extract_if(.., |each| test(each)).collect())
+        if own.all.capacity() > 4 * own.all.len() {
+            own.all.shrink_to(2 * own.all.len());
+        }
     }
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        let list = usize::from(!self.is_empty()) * size_of::<Vec<Held>>();
-        self.0.iter().fold(list, |bytes, each| bytes + size_of::<Held>() + each.stored.len())
+        let of =
+            |own: &Segments| size_of::<Segments>() + size_of_val(&own.all[..]) + own.stored_bytes;
+        self.0.as_deref().map_or(0, of)
     }
 
     pub fn is_sound(&self) -> bool {
-        self.0.len() <= MAX_SEGMENTS
+        self.iter().len() <= MAX_SEGMENTS
     }
+}
+
+impl Serialize for Queue {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.iter().as_slice().serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Queue {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let all = Vec::<Held>::deserialize(from)?;
+        let bytes = all.iter().map(|it| u64::from(it.header.len)).sum();
+        let stored_bytes = all.iter().map(|it| it.stored.len()).sum();
+        let own = Segments { all, bytes, stored_bytes, runs: Default::default() };
+        Ok(Self((!own.all.is_empty()).then(|| Box::new(own))))
+    }
+}
+
+#[test]
+fn what_it_remembers_is_what_a_search_finds() {
+    let (rng, mut queue, mut moved) = (&mut fastrand::Rng::with_seed(1), Queue::default(), 0);
+    for step in 0..30_000 {
+        let (side, reason) = (rng.bool(), Reason::ALL[rng.usize(..Reason::ALL.len())]);
+        let packet =
+            seine_model::Packet { seq: rng.u32(..30), len: rng.u32(1..8), ..Default::default() };
+        match (rng.u8(..8), queue.iter().len()) {
+            (0, len @ 1..) => _ = queue.take(rng.usize(..len)),
+            (1, len @ 1..) => queue.set_reason(rng.usize(..len), reason),
+            (2, _) => _ = queue.take_all(|it| it.reason == reason),
+            _ => queue.push(Held::new(Header::of(side, &packet), reason, &[])),
+        }
+        let (side, from) = (rng.bool(), step / 50 % 8);
+        let is_whole = |it: &Held, seq| it.reason != Reason::Cut && it.header.holds(side, seq);
+        let end = (from..).find(|&seq| !queue.iter().any(|it| is_whole(it, seq)));
+        assert_eq!(Some(queue.whole_from(side, from)), end);
+        let bytes: u32 = queue.iter().map(|it| it.header.len).sum();
+        assert!(queue.has_room(0, bytes + 1) && !queue.has_room(0, bytes));
+        moved += usize::from(end > Some(from + 8));
+    }
+    assert!(moved > 1_000, "{moved}");
 }
