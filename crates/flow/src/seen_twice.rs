@@ -6,7 +6,7 @@
 
 use seine_model::{Endpoints, Fingerprint, Time, proto};
 
-use crate::memories::{MS, Memories};
+use crate::memories::{MS, Memories, Name};
 use crate::sightings::Sightings;
 
 /// Without an ID, at one place only time tells copies from repeats. Voice has 10 ms or more between packets.
@@ -65,6 +65,11 @@ pub fn is_of_first_source(
     let name = names.hashed(&Endpoints { proto: DIRECTION, ..*ends });
     let name = name.with(u64::from(content) << 40 | u64::from(ends.proto) << 32, 0);
     let place = name.with(u64::from(source) + 1, 0);
+    sightings.note_if_unknown([name, place], now) || is_first_among(sightings, [name, place], now)
+}
+
+#[inline(never)]
+fn is_first_among(sightings: &mut Sightings, [name, place]: [Name; 2], now: Time) -> bool {
     let is_first = sightings.look_up(place, now, |age| age.is_some()).is_some();
     let is_free = sightings.look_up(name, now, |age| is_first || age.is_none()).is_none();
     if is_free && !is_first {
@@ -84,4 +89,21 @@ fn a_fin_is_no_copy_of_the_data_before_it_on_any_source() {
         });
         assert_eq!(copies, [false; 2], "source {source}");
     }
+}
+
+#[test]
+fn to_note_the_unknown_at_once_changes_no_answer() {
+    let (rng, seed) = (&mut fastrand::Rng::with_seed(1), crate::key::Seed::new(1));
+    let (mut quick, mut plain, mut now, mut unknown) =
+        (Sightings::new(seed), Sightings::new(seed), 0, 0);
+    for _ in 0..50_000 {
+        now += rng.u64(..20 * MS);
+        let name = Name(rng.u64(..30) << 16, 0);
+        let names = [name, name.with([1, 2, 255, 256, 300][rng.usize(..5)], 0)];
+        let is_unknown = quick.note_if_unknown(names, now);
+        let is_first = is_unknown || is_first_among(&mut quick, names, now);
+        assert_eq!(is_first, is_first_among(&mut plain, names, now));
+        unknown += usize::from(is_unknown);
+    }
+    assert!(unknown > 5_000, "{unknown}");
 }

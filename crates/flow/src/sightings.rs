@@ -32,8 +32,13 @@ impl Sighting {
     /// It leaves out the bits in which the name of a packet and that of its place differ, so that the two share
     /// their lines. Those of the sources beyond the first 255 do not.
     #[inline(always)]
+    fn kin(self) -> (u64, u64) {
+        (self.0[0] >> u8::BITS, (self.0[1] & NAME_MASK) >> HOP_BITS)
+    }
+
+    #[inline(always)]
     fn hash(self, seed: &Seed) -> u64 {
-        seed.hash(self.0[0] >> u8::BITS, (self.0[1] & NAME_MASK) >> HOP_BITS)
+        seed.hash(self.kin().0, self.kin().1)
     }
 
     /// In whole milliseconds, if it is recent.
@@ -116,6 +121,23 @@ impl Sightings {
             present.add(hash, new, seed);
         }
         age
+    }
+
+    /// Notes a name and that of its place, if nothing like either has been seen. Says whether that was so.
+    #[inline(always)]
+    pub fn note_if_unknown(&mut self, names: [Name; 2], now: Time) -> bool {
+        self.advance(now);
+        let (Self { seed, tables, .. }, [new, place]) =
+            (self, names.map(|it| Sighting::new(it, now)));
+        let (hash, is_like) = (new.hash(seed), |it: &Sighting| it.kin() == new.kin());
+        let is_unknown = is_like(&place)
+            && tables[0].find(hash, is_like).is_none()
+            && tables[1].find(hash, is_like).is_none();
+        if is_unknown {
+            tables[0].add(hash, new, seed);
+            tables[0].add(hash, place, seed);
+        }
+        is_unknown
     }
 
     /// Notes a name that has not been seen lately.
