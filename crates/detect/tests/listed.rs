@@ -42,6 +42,7 @@ fn count_behind(port_block: &str, packets: &[Packet]) -> usize {
             (prefixes.map(|it| it.parse().unwrap()).into(), vec!["a.b".into()]);
         rules.lists.insert("threats".into(), List::new(Entries { prefixes, domains }).into());
         let program = Arc::new(Program::compile(&rules).unwrap());
+        assert!(!program.needs().reads_minor_flags(), "ingress would spell most segments out");
         let (config, mut flows) = (Config::new(program.needs()).unwrap(), Flows::new(1));
         let (mut whole, mut alerts) = (Whole::new(program), Vec::new());
         for packet in packets {

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use crate::{EventKind, Limits, Packet};
+use crate::{EventKind, Limits, Packet, tcp};
 
 /// Each event on the left needs all on the right. The history of a pair judges a group of events
 /// together, and copies of bytes are compared only where a login could hide in them.
@@ -25,6 +25,8 @@ pub struct Needs {
     pub events: BTreeSet<EventKind>,
     /// Whether some rule reads the length of a packet.
     pub lengths: bool,
+    /// Whether the rules on [packets and starts](Self::reads_minor_flags) read only [`Self::MAJOR_FLAGS`].
+    pub masks_flags: bool,
     /// Whether some rule keeps a score, and so needs contacts in the order of their tries.
     pub scores: bool,
     pub patterns: Vec<Pattern>,
@@ -36,6 +38,23 @@ pub struct Needs {
 }
 
 impl Needs {
+    /// Those of TCP that flows go by.
+    pub const MAJOR_FLAGS: u8 = tcp::SYN | tcp::ACK | tcp::RST | tcp::FIN;
+    const WITH_FLAGS: [EventKind; 2] = [EventKind::Packet, EventKind::FlowStarted];
+
+    /// Whether some rule reads any other flag of a segment with ACK.
+    pub fn reads_minor_flags(&self) -> bool {
+        !self.masks_flags && Self::WITH_FLAGS.iter().any(|kind| self.events.contains(kind))
+    }
+
+    /// Adds an event, of whose field `flags` these bits are read.
+    pub fn add_event(&mut self, kind: EventKind, flags: u8) {
+        if Self::WITH_FLAGS.contains(&kind) {
+            self.masks_flags = !self.reads_minor_flags() && flags & !Self::MAJOR_FLAGS == 0;
+        }
+        self.events.insert(kind);
+    }
+
     /// Its events, and those that bear on them. Some may come twice.
     pub fn tracked_events(&self) -> impl Iterator<Item = EventKind> {
         let has_any = |kinds: &[EventKind]| kinds.iter().any(|kind| self.events.contains(kind));
@@ -68,7 +87,8 @@ impl Needs {
 
     /// What ingress ships while one rule set gives way to another.
     pub fn extend(&mut self, other: &Self) {
-        self.events.extend(&other.events);
+        let flags = if other.masks_flags { Self::MAJOR_FLAGS } else { u8::MAX };
+        other.events.iter().for_each(|&kind| self.add_event(kind, flags));
         self.lengths |= other.lengths;
         self.history |= other.history;
         self.patterns.extend_from_slice(&other.patterns);

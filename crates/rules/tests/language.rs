@@ -189,6 +189,31 @@ fn only_what_the_store_uses_is_sent() {
 }
 
 #[test]
+fn minor_flags_are_needed_unless_every_use_masks_them_out() {
+    let needs = |[a, b]: [&str; 2]| {
+        compile(&format!("rule a {{ {a} }} rule b {{ {b} }}"), &[]).needs().clone()
+    };
+    let masked = "on flow_started { if flags & (SYN | ACK) == SYN { alert client } }";
+    for (other, reads) in [
+        (masked, false),
+        ("on packet { alert client }", false),
+        ("on stray_segment { if flags == 0 { alert client } }", false),
+        ("on packet { if flags == SYN { alert client } }", true),
+        ("on flow_started { if flags & (SYN | 8) == SYN { alert client } }", true),
+        ("on flow_started { if flags & client_port == 0 { alert client } }", true),
+        ("on flow_started { alert flags }", true),
+    ] {
+        for both in [[masked, other], [other, masked]] {
+            assert_eq!(needs(both).reads_minor_flags(), reads, "{both:?}");
+        }
+        let (narrow, mut both) = (needs([masked; 2]), needs([masked; 2]));
+        both.extend(&needs([masked, other]));
+        assert!(both.reads_minor_flags() == reads && both.covers(&narrow), "{other}");
+        assert!(!reads || !narrow.covers(&both), "{other}");
+    }
+}
+
+#[test]
 fn needs_name_only_what_enabled_rules_read() {
     let rules = r#"
         rule a { on packet { let unused = length if flags == SYN { alert client } } }

@@ -17,7 +17,9 @@ pub use self::placement::{Layout, ROUTE_V4_BITS, ROUTE_V6_BITS};
 pub use self::ports::server_ports;
 pub use self::report::explain;
 use crate::check::{Handler, Rule};
-use crate::graph::{Access, Action, Effect, Entry, Value};
+use crate::graph::{Access, Action, Effect, Entry, Node, Value};
+use crate::operators::Binary;
+use crate::wire::int;
 
 /// One place where a handler reads or changes a table.
 struct Use<'a> {
@@ -61,6 +63,21 @@ fn feeding(handler: &Handler, roots: impl Iterator<Item = Value>) -> Vec<bool> {
         }
     }
     marked
+}
+
+/// The low bits of a field that the handler can tell apart: all, unless it only ever masks that field.
+pub fn bits_read(handler: &Handler, field: Value) -> u8 {
+    let graph = &handler.graph;
+    let of_node = |value| match *graph.node(value) {
+        Node::Binary(Binary::BitAnd, a, b) if a == field || b == field => {
+            graph.constant(if a == field { b } else { a }).map_or(u8::MAX, |mask| int(mask) as u8)
+        }
+        ref node if node.operands().any(|it| it == field) => u8::MAX,
+        _ => 0,
+    };
+    let mut used = handler.effects.iter().flat_map(|it| it.conditions().chain(it.operands()));
+    let of_effects = if used.any(|it| it == field) { u8::MAX } else { 0 };
+    graph.values().map(of_node).fold(of_effects, |all, bits| all | bits)
 }
 
 /// For each value, whether anything that the handler changes or raises depends on it.
