@@ -16,7 +16,7 @@ use crate::flow::{Flow, bit};
 use crate::key::{Key, Seed, Side, number};
 use crate::memories::{Entry, MS};
 use crate::sightings::Sightings;
-use crate::tcp::{Connection, Connections, Unopened};
+use crate::tcp::{Connection, Connections, PREFETCH_DEPTH, Unopened};
 use crate::timers::{Purpose, Timer};
 use crate::{Counts, Flows, earlier};
 
@@ -28,6 +28,8 @@ const LONG_TIME: Time = (1 << 40) - 1;
 const TIME_BYTES: usize = 5;
 /// In the place of the side with which a whole connection begins.
 const UNOPENED: u8 = 2;
+/// So many flows' connections are loaded together.
+const SAVED_AT_ONCE: usize = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
@@ -195,11 +197,27 @@ fn save_family<K: Key>(
         let alive = family
             .records()
             .filter(|Record { flow, .. }| (flow.deadline >= now) & (flow.state != 0));
-        alive.fold(0, |count, Record { flow, key }| {
-            save_key(key, out);
-            save_flow(flow, connections, now, out);
-            count + 1
-        })
+        let (mut block, mut read, mut count) = (Vec::new(), Vec::new(), 0);
+        let mut save = |block: &mut Vec<&Record<K>>| {
+            read.extend(block.iter().filter_map(|it| it.flow.connection()));
+            for depth in 0..PREFETCH_DEPTH {
+                read.iter().for_each(|&index| connections.prefetch(index, depth));
+            }
+            read.clear();
+            count += block.len();
+            for Record { flow, key } in block.drain(..) {
+                save_key(key, out);
+                save_flow(flow, connections, now, out);
+            }
+        };
+        alive.for_each(|record| {
+            block.push(record);
+            if block.len() == SAVED_AT_ONCE {
+                save(&mut block);
+            }
+        });
+        save(&mut block);
+        count
     });
 }
 
