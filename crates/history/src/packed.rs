@@ -29,6 +29,7 @@ pub struct Packed {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Packer {
     count: u32,
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     tap: String,
 }

@@ -194,6 +194,9 @@ impl Head {
             HEADERS.iter().any(|(name, _)| is_named(line, name))
         };
         let text = if is_read { text_of(line) } else { &[] };
+        if self.header.is_empty() && is_read {
+            self.header.reserve_exact(MAX_HEADER_BYTES.min(text.len() + 1));
+        }
         for word in text.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()) {
             let room = MAX_HEADER_BYTES.saturating_sub(self.header.len());
             self.header.extend(word.iter().chain(b" ").take(room));
