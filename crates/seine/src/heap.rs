@@ -22,6 +22,7 @@ const LEAST_PURGE_KIB: libmimalloc_sys::mi_option_t = OPTIONS[1];
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// So much of the heap, from `START` on, begins on small pages.
 const SMALL_BYTES: usize = 256 << 20;
+const ROOMY_BYTES: u64 = 1 << 30;
 static START: AtomicUsize = AtomicUsize::new(0);
 
 /// Call it before any other thread starts.
@@ -69,7 +70,6 @@ pub fn fit_reference() {
 /// Memory that is kept for later, and the unused parts of huge pages, came to a quarter of a gigabyte on a
 /// keeper in recovery. A node with no room for that does without both. Call it before any other thread starts.
 pub fn fit_node(limit_bytes: u64) {
-    const ROOMY_BYTES: u64 = 1 << 30;
     if limit_bytes >= ROOMY_BYTES {
         allocator::share_middling_blocks();
         allocator::keep_recent_blocks();
@@ -83,6 +83,13 @@ pub fn fit_node(limit_bytes: u64) {
     unsafe { libmimalloc_sys::mi_collect(true) };
     forgo_huge_pages();
     give_back_near(limit_bytes);
+}
+
+/// Workers and archivers read their heaps at random, and would wait for the addresses of small pages.
+pub fn expect_random_reads(limit_bytes: u64) {
+    if limit_bytes >= ROOMY_BYTES {
+        take_huge_pages_after(32 << 20);
+    }
 }
 
 /// Freed memory is kept for a minute, but not once the process comes near its limit.

@@ -84,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             run_keeper(&access, me, &listen, data, memory, stop)?;
         }
         Role::Worker => {
+            crate::heap::expect_random_reads(memory.bytes);
             let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
             let name = args.name.clone().unwrap_or_else(host);
             let cores = std::thread::available_parallelism()?.get() as u32;
