@@ -99,6 +99,11 @@ fn can_run_code() -> bool {
 }
 
 impl Translation {
+    /// If some thread has already made it.
+    pub fn made(&self) -> Option<Native> {
+        self.0.get()?.as_ref().map(|(_, native)| *native)
+    }
+
     pub fn get(&self, plan: &Plan, program: &Program) -> Option<Native> {
         let translate = || {
             (can_run_code() && !program.needs().is_oracle).then_some(())?;
