@@ -249,12 +249,10 @@ impl<'a> Writer<'a> {
         let probe = known.unwrap_or_else(|| {
             let other = probes.iter_mut().find(|it| it.family == family);
             let sibling = other.map_or(new, |it| std::mem::replace(&mut it.sibling, new));
-            probes.push(Probe { key, family, words: 0, lines: 0, written: None, sibling });
+            probes.push(Probe { key, family, words: 0, written: None, sibling });
             new as usize
         });
-        let Probe { words, lines, .. } = &mut probes[probe];
-        *words |= 1 << column.word;
-        *lines = 1 + (words.ilog2() - words.trailing_zeros() + 2) as u8 / 8;
+        probes[probe].words |= 1 << column.word;
         Target { probe: probe as u32, table: table as u32, result: 0 }
     }
 

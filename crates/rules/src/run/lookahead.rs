@@ -1,6 +1,7 @@
 //! Fetches what a batch's look-ups will read. A family leads to a bucket, that to a record, and that to blocks.
 //! Each step takes a group of look-ups in one short loop, and comes to it a turn after the step before. So none waits.
 
+use crate::code::lines_of;
 use crate::table::{Family, Key, Stems, Tables};
 
 const GROUP: usize = 16;
@@ -9,10 +10,9 @@ const GROUP: usize = 16;
 #[derive(Clone, Copy)]
 pub struct Search {
     /// Its position among the keys.
-    pub key: u16,
+    pub key: u32,
     pub family: u32,
     pub words: u64,
-    pub lines: u8,
 }
 
 #[derive(Default)]
@@ -43,7 +43,7 @@ impl Lookahead {
     ) {
         self.searches.extend(searches.iter().map(|search| {
             tables.family(search.family).inspect(|family| family.prefetch_root());
-            Search { key: first_key as u16 + search.key, ..*search }
+            Search { key: first_key + search.key, ..*search }
         }));
         while self.searches.len() >= self.done[0] + GROUP + GROUP / 4 {
             self.turn(keys, tables);
@@ -107,7 +107,7 @@ fn fetch_records(
     for (nth, search) in searches.iter().enumerate() {
         if let Some(family) = tables.family(search.family) {
             let (place, is_hit) =
-                family.prefetch_record(keys[search.key as usize].hash, search.lines);
+                family.prefetch_record(keys[search.key as usize].hash, lines_of(search.words));
             hits[count % GROUP] = ((first + nth) as u32, place);
             count += usize::from(is_hit);
         }
