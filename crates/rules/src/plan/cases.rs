@@ -247,7 +247,11 @@ impl Cases {
             .map(|it| (it, (fields[usize::from(it)] as u64, true)));
         let examples = selectors.iter().map(|selector| {
             let number = selector.number(fields);
-            let is_only = selector.is_single[selector.class(fields) as usize] && !selector.is_text;
+            // Ports that the rules treat alike then come to one plan, which stays in the cache.
+            let is_port = [field::CLIENT_PORT, field::SERVER_PORT].contains(&selector.field);
+            let is_only = selector.is_single[selector.class(fields) as usize]
+                && !selector.is_text
+                && !is_port;
             (selector.field, (number, is_only))
         });
         let is_marked = number & COARSE == 0 && matches!(tier, None | Some(Tier::Shard));
@@ -274,7 +278,7 @@ fn families(fields: &Fields) -> [bool; 2] {
 pub struct Facts {
     /// Of the client and the server.
     is_v6: Option<[bool; 2]>,
-    /// By field: a number that passes the same tests, and whether it is the only one.
+    /// By field: a number that passes the same tests, and whether the code may hold it as the only one.
     examples: BTreeMap<Value, (u64, bool)>,
     answers: Vec<(Question, bool)>,
     /// Fields and inputs of an update, which are then not put in their registers.
