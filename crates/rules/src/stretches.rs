@@ -16,6 +16,12 @@ pub struct Stretches<T> {
     values: Box<[T]>,
 }
 
+impl<T: Default> Default for Stretches<T> {
+    fn default() -> Self {
+        Self { starts: [0].into(), values: [T::default()].into() }
+    }
+}
+
 impl<T: Copy + PartialEq> Stretches<T> {
     /// An address gets the value of the longest prefix of its family that holds it. Of two for one
     /// prefix, the later counts.

@@ -1,7 +1,7 @@
 //! The IP protocols and address families on which a handler can do anything, so that other events
 //! skip it.
 
-use seine_model::{Endpoints, proto};
+use seine_model::proto;
 
 use super::acts;
 use crate::check::Handler;
@@ -17,8 +17,8 @@ pub struct Classes(u16);
 
 impl Classes {
     #[inline]
-    pub fn of_event(ends: &Endpoints) -> Self {
-        Self::one(PROTOCOLS.iter().position(|&proto| proto == ends.proto), !ends.client.is_v4())
+    pub fn of_event(proto: u8, is_v6: bool) -> Self {
+        Self::one(PROTOCOLS.iter().position(|&known| known == proto), is_v6)
     }
 
     pub fn of_handler(handler: &Handler) -> Self {

@@ -211,7 +211,7 @@ impl Cases {
     /// The tiers that have whole events know their marks too.
     #[inline(always)]
     pub fn marked_number(&self, tier: Option<Tier>, fields: &Fields, marks: Marks) -> u64 {
-        self.number(tier, fields) + FIRST_MARK * u64::from(marks)
+        self.number(tier, fields) + FIRST_MARK * u64::from(marks & self.marker.mask)
     }
 
     #[inline(always)]

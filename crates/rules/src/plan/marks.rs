@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use seine_model::{Event, Value as FieldValue};
+use seine_model::{Addr, Event, Value as FieldValue};
 
 use crate::graph::{Node, Value, field};
 use crate::lookup::Lookup;
@@ -26,10 +26,13 @@ pub const MARK_BITS: usize = 2 * END_SETS + OWN_SEARCHES;
 pub type Question = (Value, Arc<Lookup>);
 
 /// The sets in which a program most often seeks a client or a server.
+#[derive(Default)]
 pub struct EndSets {
     all: Vec<Arc<Lookup>>,
     /// A bit for each that holds an address, unless it is a list.
     constant: Stretches<u8>,
+    /// The others, each after the number of its bit.
+    lists: Vec<(u8, Arc<Lookup>)>,
 }
 
 impl EndSets {
@@ -49,23 +52,33 @@ impl EndSets {
         let starts = constants().flat_map(|(_, it)| it.starts().iter().copied());
         let bits_at = |addr| constants().map(|(bit, it)| (it.at(addr) as u8) << bit).sum();
         let edges = BTreeSet::from_iter(starts.chain([0])).into_iter().map(|it| (it, bits_at(it)));
-        Self { constant: Stretches::of_edges(edges), all }
+        let lists = (0..).zip(all.iter().cloned()).filter(|(_, set)| set.is_on_workers());
+        Self { constant: Stretches::of_edges(edges), lists: lists.collect(), all }
+    }
+
+    /// Those of a client and of a server.
+    #[inline(always)]
+    pub fn marks(&self, [client, server]: [Addr; 2]) -> [u8; 2] {
+        let mut marks = self.constant.at_each([client.0, server.0]);
+        for (bit, list) in &self.lists {
+            marks[0] |= u8::from(list.lists_addr(client)) << bit;
+            marks[1] |= u8::from(list.lists_addr(server)) << bit;
+        }
+        marks
     }
 }
 
-/// Finds those marks that the handlers of one kind of event ask about.
+/// The marks that the handlers of one kind of event ask about.
 pub struct Marker {
-    sets: Arc<EndSets>,
+    pub mask: Marks,
     /// Each after the number of its bit.
     asked: Vec<(usize, Question)>,
-    of_constants: Marks,
-    /// The client's and the server's that take a search of a list.
-    of_lists: Vec<(usize, Question)>,
+    /// Those of the event's own fields.
     own: Vec<(usize, Question)>,
 }
 
 impl Marker {
-    pub fn new<'a>(sets: &Arc<EndSets>, handlers: impl Iterator<Item = &'a Sliced>) -> Self {
+    pub fn new<'a>(sets: &EndSets, handlers: impl Iterator<Item = &'a Sliced>) -> Self {
         let (mut asked, mut own_bits) = (Vec::<(usize, Question)>::new(), 2 * END_SETS..MARK_BITS);
         for (field, set) in handlers.flat_map(questions) {
             let bit = match sets.all.iter().position(|known| known.is_same(set)) {
@@ -76,41 +89,21 @@ impl Marker {
             };
             asked.extend(bit.map(|bit| (bit, (field, set.clone()))));
         }
-        let (of_lists, constants): (Vec<_>, Vec<_>) =
-            asked.iter().cloned().partition(|(_, (_, set))| set.is_on_workers());
-        let (of_lists, own) = of_lists.into_iter().partition(|(_, (field, _))| is_end(*field));
-        let of_constants = constants.iter().map(|(bit, _)| 1 << bit).sum();
-        Self { sets: sets.clone(), asked, of_constants, of_lists, own }
+        let own = asked.iter().filter(|(_, (field, _))| !is_end(*field)).cloned().collect();
+        Self { mask: asked.iter().map(|(bit, _)| 1 << bit).sum(), asked, own }
     }
 
-    #[inline(always)]
-    pub fn asks_nothing(&self) -> bool {
-        self.asked.is_empty()
-    }
-
-    #[inline(always)]
-    pub fn marks(&self, event: &Event) -> Marks {
-        let (ends, mut marks) = ([event.endpoints.client, event.endpoints.server], 0);
-        if self.of_constants != 0 {
-            let of_ends = self.sets.constant.at_each([ends[0].0, ends[1].0]);
-            marks = Marks::from(u16::from_le_bytes(of_ends)) & self.of_constants;
-        }
-        for (bit, (field, list)) in &self.of_lists {
-            marks |= Marks::from(list.lists_addr(ends[usize::from(*field) % 2])) << bit;
-        }
-        if !self.own.is_empty() {
-            marks |= self.own_marks(event);
-        }
-        marks
+    pub fn asks_of_own_fields(&self) -> bool {
+        !self.own.is_empty()
     }
 
     #[inline(never)]
-    fn own_marks(&self, event: &Event) -> Marks {
+    pub fn own_marks(&self, event: &Event) -> Marks {
         let (mut values, mut count) = ([FieldValue::Number(0); field::COUNT as usize], 0);
         event.data.for_each_value(|value| (values[count], count) = (value, count + 1));
         let mark = |(bit, (field, list)): &(usize, Question)| {
             let is_listed = match values[usize::from(field - field::FIRST_OWN)] {
-                FieldValue::Number(number) => list.lists_addr(seine_model::Addr(number.into())),
+                FieldValue::Number(number) => list.lists_addr(Addr(number.into())),
                 FieldValue::Addr(addr) => list.lists_addr(*addr),
                 FieldValue::Text(name) => list.lists_name(name),
             };

@@ -10,6 +10,7 @@ use super::registers::Registers;
 use super::state::State;
 use crate::Program;
 use crate::graph::{Access, Action, Entry, Graph, Node, Value, field};
+use crate::program::Occasion;
 use crate::table::Spec;
 use crate::wire::{Buffer, Decoder, Word, int};
 
@@ -26,7 +27,7 @@ impl Plain {
 
     pub fn event(&mut self, event: &Event, out: &mut Vec<Alert>) {
         let program = self.state.program.clone();
-        for handler in program.handlers_of(event) {
+        for handler in program.handlers_of(Occasion::of(event)) {
             self.registers.texts.clear();
             self.registers.load_event(event);
             self.run(&program, handler);

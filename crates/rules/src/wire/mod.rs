@@ -51,11 +51,6 @@ impl Texts {
         self.0.len()
     }
 
-    #[inline]
-    pub fn truncate(&mut self, len: usize) {
-        self.0.truncate(len);
-    }
-
     #[inline(always)]
     pub fn add(&mut self, text: &[u8]) -> Word {
         if text.is_empty() {
