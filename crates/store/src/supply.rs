@@ -13,6 +13,8 @@ use crate::message::store::{Command, Report, skip_update};
 use crate::message::wire::{self, WireError, pack_to_vec};
 use crate::stored;
 
+const SHORT_UPDATE_BYTES: usize = 96;
+
 pub(super) type Read<'a> = &'a mut dyn FnMut(u64) -> Result<Bytes, Rejection>;
 
 /// A replay wants thousands of small reports in a row, and no page cache has a log's old entries.
@@ -160,8 +162,16 @@ pub(super) fn cut(
                     kept.extend_from_slice(rest);
                     break;
                 };
-                if cells.contains(&usize::from(cell).min(all_cells - 1)) {
-                    kept.extend_from_slice(update);
+                let is_kept = cells.contains(&usize::from(cell).min(all_cells - 1));
+                // Cells come at random, so a short update is copied first, and then kept or not with no branch.
+                match rest.first_chunk::<SHORT_UPDATE_BYTES>() {
+                    Some(short) if update.len() <= short.len() => {
+                        let end = kept.len() + usize::from(is_kept) * update.len();
+                        kept.extend_from_slice(short);
+                        kept.truncate(end);
+                    }
+                    _ if is_kept => kept.extend_from_slice(update),
+                    _ => {}
                 }
             }
             *len = (kept.len() - before) as u32;
