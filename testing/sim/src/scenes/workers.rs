@@ -95,7 +95,7 @@ fn a_lost_nodes_shards_are_evened_out_only_once_they_have_been_replayed() {
     let equip = |it: &mut crate::scenario::Scenario| {
         let (span, packet_cost) =
             (Duration::ZERO..Duration::from_secs(100), Duration::from_micros(25));
-        it.overload = Some(Overload { span, packet_cost, factor: 0.6 });
+        it.overload = Some(Overload { span, packet_cost, flow_packets: 0, factor: 0.6 });
     };
     Stage { equip, ..with_a_spare }.play(|scene| {
         let shards = |status: &Status| {
