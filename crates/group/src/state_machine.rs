@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seine_encryption::Envelope;
 use seine_model::{ConnectionId, Role, Time};
+pub use seine_replica::Excerpt;
 use seine_replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -290,6 +291,19 @@ impl Context<'_> {
     pub fn read_tail(&mut self, index: u64, len: usize) -> Result<Bytes, Rejection> {
         let entry = self.replica.read(index)?;
         Ok(entry.slice(entry.len().checked_sub(len).ok_or(WireError::Malformed)?..))
+    }
+
+    /// Some runs of such bytes. Unless they are to be checked here, see [`Replica::read_excerpt`].
+    pub fn read_excerpt(
+        &mut self,
+        excerpt: Excerpt,
+        is_checked: bool,
+    ) -> Result<Vec<Bytes>, Rejection> {
+        if !is_checked && let Some(parts) = self.replica.read_excerpt(excerpt)? {
+            return Ok(parts);
+        }
+        let end = self.read_tail(excerpt.index, excerpt.end_bytes)?;
+        Ok(excerpt.runs.iter().map(|run| end.slice(run.clone())).collect())
     }
 
     pub fn is_running(&self, tag: LeaderTag) -> bool {

@@ -9,7 +9,7 @@ use seine_encryption::DataKey;
 use seine_model::Time;
 
 use super::previews::Previews;
-use crate::group::state_machine::{Context, Rejection};
+use crate::group::state_machine::{Context, Excerpt, Rejection};
 use crate::message::journal::{Pull, Pulled, PulledBatch, PulledSource, Requeued};
 use crate::message::ledger::Ledger;
 use crate::message::map::{ShardId, SourceId};
@@ -36,6 +36,12 @@ struct Stored {
     bytes: usize,
     /// Workers pull each slice once, unless they recover.
     pulled_bytes: usize,
+}
+
+impl Stored {
+    fn excerpt<'a>(&self, runs: &'a [Range<usize>]) -> Excerpt<'a> {
+        Excerpt { index: self.index, end_bytes: self.bytes, runs }
+    }
 }
 
 #[derive(Default)]
@@ -179,6 +185,21 @@ impl BatchIndex {
         Some(self.batches.get(number.checked_sub(self.first + 1)? as usize)?.promised)
     }
 
+    /// Has the disk fetch so many bytes of the node's next pull, while the node works on this one.
+    fn expect(&self, numbers: Range<u64>, mut bytes: usize, pull: &Pull, context: &mut Context) {
+        let stored = |number: u64| self.batches.get((number - self.first) as usize);
+        for batch in numbers.map_while(stored) {
+            if bytes == 0 {
+                break;
+            }
+            let runs = select((&batch.slices, batch.last), pull, &mut Vec::new());
+            bytes = match context.replica.expect_excerpt(batch.excerpt(&runs)) {
+                0 => 0,
+                expected => bytes.saturating_sub(expected),
+            };
+        }
+    }
+
     fn count_pulled(&mut self, number: u64, bytes: usize) {
         let batch = &mut self.batches[(number - self.first) as usize];
         batch.pulled_bytes += bytes;
@@ -222,8 +243,8 @@ pub(super) fn serve(
             PulledSource { source: *source, next_batch, promised: 0, batches, blind_spots };
         // The node's limit is for slices. Their lists take only the message's room.
         let (mut sent, mut lists, mut walked, mut least) = (0, 0, 0, None);
-        let read_until =
-            context.replica.reread_bytes() + disk_bytes(context) / pull.sources.len() as u64;
+        let read_before = context.replica.reread_bytes();
+        let read_until = read_before + disk_bytes(context) / pull.sources.len() as u64;
         while pulled.next_batch < wanted.end
             && pulled.promised < pull.until
             && (sent < pull.bytes as usize || Some(pulled.promised) < least)
@@ -243,14 +264,16 @@ pub(super) fn serve(
                 let listed = PulledBatch { key: batch.key, slices, times: batch.times.clone() };
                 lists += packed_bytes(&listed);
                 pulled.batches.push(listed);
-                let data = context.read_tail(batch.index, batch.bytes)?;
+                // A node that cannot open a slice asks again, and is then wary.
+                parts.extend(context.read_excerpt(batch.excerpt(&runs), pull.is_wary)?);
                 let bytes = runs.iter().map(Range::len).sum::<usize>();
-                parts.extend(runs.into_iter().map(|run| data.slice(run)));
                 (sent, walked) = (sent + bytes, walked + batch.bytes);
                 batch_index.count_pulled(pulled.next_batch, bytes);
             }
             pulled.next_batch += 1;
         }
+        let read_bytes = (context.replica.reread_bytes() - read_before) as usize;
+        batch_index.expect(pulled.next_batch..wanted.end, read_bytes, pull, context);
         room = room.saturating_sub(sent + lists);
         sources.push(pulled);
     }

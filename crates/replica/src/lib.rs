@@ -24,7 +24,7 @@ mod wire;
 pub use config::{Config, MemberId};
 pub use disk::{Disk, FileDisk, MemoryDisk, Part, Reserve};
 pub use error::Error;
-pub use log::peruse;
+pub use log::{Excerpt, peruse};
 pub use membership::Membership;
 pub use position::Position;
 pub use rejoin::{Blank, GroupState};

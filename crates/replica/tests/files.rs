@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use seine_encryption::{Envelope, Key, Keyring};
-use seine_replica::{Committed, Config, Disk, Error, FileDisk, MemoryDisk, Replica};
+use seine_replica::{Committed, Config, Disk, Error, Excerpt, FileDisk, MemoryDisk, Replica};
 
 const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sample-v1");
 
@@ -315,6 +315,32 @@ fn enveloped_bytes_that_were_changed_are_neither_taken_nor_read_back() {
     bytes[start + 50_000] ^= 1;
     fs::write(path, bytes).unwrap();
     assert!(matches!(replica.read(index), Err(Error::Corrupt(_))));
+}
+
+#[test]
+fn an_excerpt_reads_only_its_runs_and_only_of_an_end_that_lies_on_the_disk_as_it_is() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut replica, _) = lead(disk(&directory), 1 << 20).unwrap();
+    let (envelope, end) = Envelope::over([(0, &[7; 900_000][..])].into_iter());
+    let data = Bytes::from([b"head", &end[..]].concat());
+    let indexes = [Some(envelope), None, Some(envelope)].map(|envelope| {
+        let index = replica.propose_enveloped(data.clone(), envelope).unwrap();
+        drive(&mut replica);
+        index
+    });
+    let runs = &[5..70_000, 70_010..100_000, 800_000..end.len()];
+    let expected = Vec::from_iter(runs.iter().map(|run| Bytes::from(end[run.clone()].to_vec())));
+    let excerpt = |index| Excerpt { index, end_bytes: end.len(), runs };
+    for _ in 0..2 {
+        let read = indexes.map(|index| replica.read_excerpt(excerpt(index)).unwrap());
+        assert!(read == [Some(expected.clone()), None, Some(expected.clone())]);
+        assert_eq!(replica.reread_bytes(), 2 * 200_011);
+        assert_eq!(replica.expect_excerpt(excerpt(indexes[0])), 200_011);
+        drop(replica);
+        (replica, _) = lead(disk(&directory), 1 << 20).unwrap();
+    }
+    let longer = Excerpt { end_bytes: data.len(), ..excerpt(indexes[0]) };
+    assert_eq!(replica.read_excerpt(longer).unwrap(), None);
 }
 
 #[test]

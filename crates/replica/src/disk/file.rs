@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
+    num::NonZero,
     panic::resume_unwind,
     path::{Path, PathBuf},
     sync::Arc,
@@ -232,6 +233,13 @@ impl Disk for FileDisk {
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes> {
         read_file(&self.path.join(name), offset, len)
+    }
+
+    fn expect_read(&mut self, name: &str, offset: u64, len: usize) {
+        if let (Ok(file), Some(len)) = (File::open(self.path.join(name)), NonZero::new(len as u64))
+        {
+            _ = fadvise(file, offset, Some(len), Advice::WillNeed);
+        }
     }
 
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()> {

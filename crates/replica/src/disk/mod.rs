@@ -56,6 +56,9 @@ pub trait Disk: Send {
     /// Reads `len` bytes, or as many as there are. A file may have junk after its end.
     fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Bytes>;
 
+    /// Starts to fetch bytes that will soon be read, and does not wait for them.
+    fn expect_read(&mut self, _name: &str, _offset: u64, _len: usize) {}
+
     /// Adds the parts to the end of a file, which is created if need be. Of the files with one
     /// extension, only the one that was last created or truncated takes appends.
     fn append(&mut self, name: &str, parts: &[&dyn Part]) -> io::Result<()>;

@@ -1,6 +1,7 @@
 //! A replica's log and snapshot, in memory and on disk.
 
 mod entry_cache;
+mod excerpts;
 mod file_name;
 mod metadata;
 mod perusal;
@@ -17,6 +18,7 @@ use std::{collections::BTreeSet, io, time::Duration};
 
 use bytes::Bytes;
 use entry_cache::EntryCache;
+pub use excerpts::Excerpt;
 use file_name::FileName;
 use metadata::LogMetadata;
 pub use perusal::peruse;
@@ -36,6 +38,8 @@ use crate::{
 
 /// How much is read from disk for one old entry, in the hope that the next is wanted too.
 const READ_AHEAD_BYTES: usize = 64 << 10;
+/// A read of the disk takes about as long for this part of a chunk as for any less.
+const SHORT_READS_IN_CHUNK: usize = 16;
 const TRIAL_BYTES: usize = 4 << 10;
 
 pub struct LogStore {
@@ -48,6 +52,7 @@ pub struct LogStore {
     read_ahead: EntryCache,
     read_cache: ReadCache,
     pub reread_bytes: u64,
+    short_read_bytes: usize,
     pub cache_bytes: usize,
     snapshot: Option<SnapshotFile>,
     saving: Option<SnapshotWriter>,
@@ -123,6 +128,7 @@ impl LogStore {
             read_ahead: EntryCache::default(),
             read_cache: ReadCache::default(),
             reread_bytes: 0,
+            short_read_bytes: config.chunk_bytes / SHORT_READS_IN_CHUNK,
             cache_bytes: config.cache_bytes,
             snapshot,
             saving: None,

@@ -104,14 +104,22 @@ impl RecordFile {
         self.put_enveloped(head, data, None);
     }
 
-    pub fn put_enveloped(&mut self, head: Vec<u8>, mut data: Bytes, envelope: Option<Envelope>) {
+    /// Returns how many bytes at its end lie in the file as they are.
+    pub fn put_enveloped(
+        &mut self,
+        head: Vec<u8>,
+        mut data: Bytes,
+        envelope: Option<Envelope>,
+    ) -> usize {
         let envelope = envelope.filter(|envelope| self.version == VERSION && envelope.bytes() > 0);
         let enveloped =
             data.split_off(data.len() - envelope.map_or(0, |envelope| envelope.bytes()));
         let head = [envelope.as_ref().map_or(Vec::new(), serialize), head].concat();
+        let bare_bytes = enveloped.len();
         let record = Unwritten { offset: self.len, head, data, enveloped };
         self.len += record.len() as u64;
         self.unwritten.push(record);
+        bare_bytes
     }
 
     pub fn has_unwritten(&self) -> bool {
@@ -245,6 +253,14 @@ impl Records<'_> {
     /// Where the next record starts.
     pub fn offset(&self) -> u64 {
         self.end - self.rest.len() as u64
+    }
+
+    /// How many bytes at the end of the next record lie in the file as they are, if it is sound.
+    pub fn bare_bytes(&self) -> usize {
+        let mut lengths = &self.rest[..];
+        let first = lengths.try_get_u32_le().unwrap_or(0);
+        let has_any = self.file.cipher.is_some() && first > HAS_ENVELOPED_END;
+        if has_any { lengths.try_get_u32_le().unwrap_or(0) as usize } else { 0 }
     }
 }
 

@@ -46,29 +46,37 @@ pub struct Segment {
     pub previous: Position,
     /// Where the opening record ends, and then each entry: four bytes of memory for an entry.
     ends: Vec<u32>,
+    /// The enveloped ends of entries, in order: where each ends, and its length.
+    bare: Vec<(u32, u32)>,
 }
 
 impl Segment {
     pub fn create(disk: &dyn Disk, number: u64, previous: Position, state: HardState) -> Self {
         let file = RecordFile::create(disk, FileName::new(KIND, number), &(previous, state));
-        Self { ends: vec![file.start as u32], file, previous }
+        Self::in_file(file, previous)
+    }
+
+    fn in_file(file: RecordFile, previous: Position) -> Self {
+        Self { ends: vec![file.start as u32], bare: Vec::new(), file, previous }
     }
 
     /// Reads only the opening record. None if that is damaged.
     pub fn open(disk: &mut dyn Disk, name: &FileName) -> Result<Option<(Self, HardState)>, Error> {
-        Ok(RecordFile::open(disk, name)?.map(|(file, (previous, state))| {
-            (Self { ends: vec![file.start as u32], file, previous }, state)
-        }))
+        let opened = RecordFile::open(disk, name)?;
+        Ok(opened.map(|(file, (previous, state))| (Self::in_file(file, previous), state)))
     }
 
     /// Reads the records of a segment just opened, up to the first that is damaged.
     pub fn scan(&mut self, disk: &mut dyn Disk, mut each: impl FnMut(Record)) -> Result<(), Error> {
         let mut len = self.file.start;
         let mut records = self.file.read(disk, len, u32::MAX as usize - len as usize)?;
-        while let Some(record) = records.next().flatten().and_then(Record::decode) {
+        while let bare_bytes = records.bare_bytes()
+            && let Some(record) = records.next().flatten().and_then(Record::decode)
+        {
             len = records.offset();
             if matches!(record, Record::Entry(_)) {
                 self.ends.push(len as u32);
+                self.bare.extend((bare_bytes > 0).then_some((len as u32, bare_bytes as u32)));
             }
             each(record);
         }
@@ -90,8 +98,10 @@ impl Segment {
         let head = serialize(&record);
         match record {
             Record::Entry(entry) => {
-                self.file.put_enveloped(head, entry.data, entry.envelope);
+                let bare_bytes = self.file.put_enveloped(head, entry.data, entry.envelope);
                 self.ends.push(self.file.len as u32);
+                self.bare
+                    .extend((bare_bytes > 0).then_some((self.file.len as u32, bare_bytes as u32)));
             }
             Record::State(_) => self.file.put(head, Bytes::new()),
         }
@@ -117,6 +127,13 @@ impl Segment {
             }
         }
         Ok(entries)
+    }
+
+    /// Where the last `len` bytes of one of its entries begin, if they are its enveloped end.
+    pub fn bare_end(&self, index: u64, len: usize) -> Option<u64> {
+        let end = self.ends[self.slot(index)];
+        self.bare.binary_search(&(end, len.try_into().ok()?)).ok()?;
+        Some(u64::from(end) - len as u64)
     }
 
     /// How much of the file is taken by entries up to `index`.

@@ -146,6 +146,12 @@ impl Wal {
         Err(Error::NoEntry(first))
     }
 
+    /// The same as [`Segment::bare_end`] for an entry that is on disk, with its file.
+    pub fn bare_end(&self, index: u64, len: usize) -> Option<(&RecordFile, u64)> {
+        let segment = self.segments.iter().rfind(|segment| segment.previous.index < index)?;
+        Some((&segment.file, segment.bare_end(index, len)?))
+    }
+
     pub fn files(&self) -> impl Iterator<Item = &RecordFile> {
         self.segments.iter().map(|segment| &segment.file)
     }

@@ -9,6 +9,7 @@ mod tests;
 mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use crate::{
     consensus::Consensus,
     election::ElectionTimer,
     leader::Leader,
-    log::{LogStore, SnapshotHead},
+    log::{Excerpt, LogStore, SnapshotHead},
     membership::MAX_MEMBERS,
     position::{Entry, Position},
     rejoin::{GroupState, Introductions, Memo, Rejoin},
@@ -234,22 +235,40 @@ impl Replica {
 
     /// The same for a reader that goes on to the next ones. One read of the disk brings so many bytes of them.
     pub fn read_ahead(&mut self, index: u64, bytes: usize) -> Result<Bytes, Error> {
+        let committed = self.committed_from(index)?;
+        self.fetch(|store| store.reread_entry(committed.clone(), bytes))
+    }
+
+    /// Some runs of such an entry's end. If that is enveloped and only on the disk, they alone are read,
+    /// and **not checked**. A reader that finds them damaged must [`read`](Self::read) the entry.
+    pub fn read_excerpt(&mut self, excerpt: Excerpt) -> Result<Option<Vec<Bytes>>, Error> {
+        self.committed_from(excerpt.index)?;
+        self.consensus.store_mut().read_excerpt(excerpt).inspect_err(|error| self.fail(error))
+    }
+
+    /// Has the disk fetch what will soon be read so. Returns how much that is.
+    pub fn expect_excerpt(&mut self, excerpt: Excerpt) -> usize {
+        let committed = self.committed_from(excerpt.index);
+        committed.map_or(0, |_| self.consensus.store_mut().expect_excerpt(excerpt))
+    }
+
+    fn committed_from(&self, index: u64) -> Result<RangeInclusive<u64>, Error> {
         let committed = self.consensus.committed().index;
-        if index <= self.snapshot_index() || index > committed {
-            return Err(Error::NoEntry(index));
-        }
-        self.fetch(|store| store.reread_entry(index..=committed, bytes))
+        let is_held = index > self.snapshot_index() && index <= committed;
+        is_held.then_some(index..=committed).ok_or(Error::NoEntry(index))
+    }
+
+    /// Only opening again repairs it, so the next `drive` fails as well.
+    fn fail(&mut self, error: &Error) {
+        self.failure = Some(std::io::Error::other(error.to_string()).into());
+        self.has_input = true;
     }
 
     fn fetch(
         &mut self,
         get: impl Fn(&mut LogStore) -> Result<Entry, Error>,
     ) -> Result<Bytes, Error> {
-        let entry = get(self.consensus.store_mut()).inspect_err(|error| {
-            // Only opening again repairs it, so the next `drive` fails as well.
-            self.failure = Some(std::io::Error::other(error.to_string()).into());
-            self.has_input = true;
-        })?;
+        let entry = get(self.consensus.store_mut()).inspect_err(|error| self.fail(error))?;
         Ok(if entry.is_membership { Bytes::new() } else { entry.data })
     }
 
