@@ -67,6 +67,10 @@ pub struct Layered {
     pub rest: Vec<u8>,
 }
 
+impl Layered {
+    pub const ENTRY_BYTES: u8 = Flows::LAYER_ENTRY_BYTES as u8;
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ShardError {
     #[error("a shard's checkpoint has version {0}, and this build reads versions 1 to {VERSION}")]
@@ -342,14 +346,16 @@ impl Shard {
     pub fn check(&self, secret: u64, saved: &Layered) -> Result<(), ShardError> {
         let mut unread = &saved.layer[..];
         let layers = take_layers(&mut unread)?;
-        unread.is_empty().then_some(()).ok_or(ShardError::Malformed)?;
+        // Any whole entries load.
+        let are_whole = layers.iter().all(|it| it.len().is_multiple_of(Flows::LAYER_ENTRY_BYTES));
+        (unread.is_empty() && are_whole).then_some(()).ok_or(ShardError::Malformed)?;
         let mut rest = &saved.rest[..];
         take_marked(&mut rest, BACKLOG, |mut part| Backlog::load(&mut part))?;
         while take_marked(&mut rest, RECORDER, Recorder::check)?.is_some() {}
         let try_rules = |program: Arc<Program>, secret, saved: &[u8]| {
             Local::check(program.clone(), saved).map(|()| Local::new(program, secret))
         };
-        Self::load_parts(self.detector.clone(), secret, (&layers, rest), try_rules).map(drop)
+        Self::load_parts(self.detector.clone(), secret, (&[], rest), try_rules).map(drop)
     }
 
     pub fn load(

@@ -61,6 +61,8 @@ struct SavedTimer {
 }
 
 impl Flows {
+    pub const LAYER_ENTRY_BYTES: usize = Entry::SAVED_BYTES;
+
     pub fn save(&self, out: &mut Vec<u8>) {
         self.save_with(|now, out| self.history.memories.save(now, out), out);
     }

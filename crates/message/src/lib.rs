@@ -7,6 +7,7 @@ pub mod backup;
 pub mod band;
 mod blind_spots;
 pub mod checkpoint;
+pub mod compressed;
 pub mod control;
 pub mod demand;
 pub mod file_mark;

@@ -22,7 +22,8 @@ use crate::message::wire::{WireError, pack};
 use crate::stored;
 
 /// Bytes of reports for each byte of image. More would write less, and make a takeover replay more.
-const REPORTS_PER_IMAGE: u64 = 1;
+/// Images are compressed to about half, so this is as much as their state.
+const REPORTS_PER_IMAGE: u64 = 2;
 /// A replay is long if its reports are more than so many transfer pieces, and more than one band's images.
 const SHORT_REPLAY_PIECES: u64 = 32;
 /// It is also long with so much text of rules that are no longer in force.

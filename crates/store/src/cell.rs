@@ -10,6 +10,7 @@ use seine_rules::{FLUSH, Hoard, Program, RuleSet, StateError};
 
 use super::pending::Pending;
 use crate::group::state_machine::Rejection;
+use crate::message::compressed::expand;
 use crate::message::map::in_force;
 use crate::message::wire::WireError;
 use crate::stored::Reader;
@@ -109,11 +110,12 @@ pub struct Cell<T> {
 
 impl<T: Tier> Cell<T> {
     pub fn load(rules: &Rules, time: Time, updates: u64, saved: &[u8]) -> Result<Self, Rejection> {
-        let tier = rules.before(time)?.map(|it| T::load(it, rules.secret, saved)).transpose()?;
+        let saved = expand(saved).ok_or(WireError::Malformed)?;
+        let tier = rules.before(time)?.map(|it| T::load(it, rules.secret, &saved)).transpose()?;
         Ok(Self { tier, time, updates, skipped: None, pending: Pending::default() })
     }
 
-    /// Fails where [`Self::load`] would.
+    /// Fails where [`Self::load`] would. It is not yet compressed.
     pub fn check(rules: &Rules, time: Time, saved: &[u8]) -> Result<(), Rejection> {
         Ok(rules.before(time)?.map_or(Ok(()), |program| T::check(program, saved))?)
     }

@@ -15,6 +15,7 @@ use crate::group::Background;
 use crate::group::background::{JobKind, Loan};
 use crate::group::state_machine::Rejection;
 use crate::message::band::{Entry, Need, Orders, Start, Supply, Want};
+use crate::message::compressed::compress;
 use crate::message::layout::Generation;
 use crate::message::map::{Map, Shape};
 use crate::message::scout::ScoutId;
@@ -401,6 +402,7 @@ impl<T: Tier> Runner<T> {
         let rules = self.rules.clone();
         Making::Trying(Loan::start(background, kind, move || {
             let loaded = Cell::<T>::check(&rules, head.time, &bytes);
+            let bytes = Bytes::from(compress(&bytes, 1));
             (Image { head, checksum: crc32fast::hash(&bytes), bytes }, loaded)
         }))
     }

@@ -6,6 +6,7 @@ use seine_detect::{Layered, Shard, ShardError};
 use seine_model::Time;
 
 use crate::message::checkpoint::{MOST_LAYERS, Piece};
+use crate::message::compressed::compress;
 use crate::message::map::ShardId;
 
 /// That is only worth it for layers that are at least a third of a checkpoint.
@@ -46,6 +47,8 @@ impl Layers {
         };
         shard.check(secret, &saved).inspect_err(|_| self.forget())?;
         let Layered { builds_on_last, layer, rest } = saved;
+        let [layer, rest] = [(layer, Layered::ENTRY_BYTES), (rest, 1)]
+            .map(|(plain, columns)| compress(&plain, columns));
         self.bytes = layer.len() + if builds_on_last { self.bytes } else { 0 };
         let (last, is_worth_it) =
             (layer.len().div_ceil(most) - 1, REST_PER_LAYERS * self.bytes >= rest.len());

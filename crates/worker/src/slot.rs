@@ -11,6 +11,7 @@ use super::fetch_progress::Arrival;
 use super::layers::Layers;
 use super::stagger::Turn;
 use crate::message::checkpoint::Piece;
+use crate::message::compressed::expand;
 use crate::message::layout::Generation;
 use crate::message::map::{Shape, ShardId};
 use crate::message::store::{CELLS, Skipped, Tally, Update, cell_of, write_update};
@@ -134,7 +135,9 @@ impl Slot {
     ) -> Result<Self, ShardError> {
         let mut shard = match blob {
             [] => Shard::new(detector, shape.secret),
-            blob => Shard::load(detector, shape.secret, blob)?,
+            blob => {
+                Shard::load(detector, shape.secret, &expand(blob).ok_or(ShardError::Malformed)?)?
+            }
         };
         shape.password_key.into_iter().for_each(|key| shard.set_password_key(key));
         let (time, tally) = (checkpoint.time, tally(&shard));

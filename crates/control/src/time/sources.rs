@@ -21,8 +21,8 @@ use crate::status::lag::Lag;
 use crate::time::timers::{HEARD_WITHIN, STEP_EVERY, STEP_PER_NODE};
 use crate::{Control, total};
 
-/// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have.
-const JOURNAL_PER_CHECKPOINT: u64 = 3;
+/// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have, compressed.
+const JOURNAL_PER_CHECKPOINT: u64 = 5;
 const SOONER_WHEN_TIGHT: u64 = 8;
 
 #[derive(Default)]
