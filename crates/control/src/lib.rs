@@ -527,7 +527,12 @@ impl StateMachine for Control {
         }
         let present = time.map_or(context.now.wall, |time| time.taps);
         let due = sources
-            .plan(self, (gauge.disk_room, gauge.call_after_bytes), (present, *wall), context)
+            .plan(
+                self,
+                (gauge.disk_room, gauge.journal_room_bytes, gauge.call_after_bytes),
+                (present, *wall),
+                context,
+            )
             .min(status_at)
             .min(review_at);
         let due = due.min(scaler.plan(self, (sources, scheduler, gauge), all_led, context));

@@ -43,7 +43,7 @@ const TRIMMING_NEEDS_BYTES: u64 = 1 << 20;
 pub(crate) enum Room {
     #[default]
     Plenty,
-    /// Take checkpoints without delay.
+    /// Take checkpoints before the journals could take what is left.
     Tight,
     /// Also accept nothing more while they are being taken.
     Full,
@@ -289,17 +289,26 @@ impl Disks {
         self.room_with(MOST_LAYERS as u64 - 1, map, checkpoint_bytes) == Room::Plenty
     }
 
+    /// By how much the journals could grow before the disks are full.
+    pub fn journal_room_bytes(&self, map: &Map, checkpoint_bytes: u64) -> u64 {
+        let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
+        free.saturating_sub(reserve_bytes(checkpoint_bytes / map.separate_vaults()))
+    }
+
     fn room_with(&self, more_checkpoints: u64, map: &Map, checkpoint_bytes: u64) -> Room {
         let share = checkpoint_bytes / map.separate_vaults();
         let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
-        // A vault holds its old checkpoints until all the new ones are in.
-        let reserve = RESERVE_BYTES.saturating_add(share);
-        match free.saturating_sub(share.saturating_mul(more_checkpoints)) / reserve {
+        match free.saturating_sub(share.saturating_mul(more_checkpoints)) / reserve_bytes(share) {
             0 => Room::Full,
             1 | 2 => Room::Tight,
             _ => Room::Plenty,
         }
     }
+}
+
+/// A vault holds its old checkpoints until all the new ones are in.
+fn reserve_bytes(checkpoint_share: u64) -> u64 {
+    RESERVE_BYTES.saturating_add(checkpoint_share)
 }
 
 fn kept_back_bytes(space: &DiskSpace) -> u64 {
@@ -358,6 +367,15 @@ mod tests {
             disks.afford_layers(&map, 1_000 << 20)
         });
         assert_eq!((affords, room([7_500; 3], 1_000)), ([true, false], Room::Plenty));
+    }
+
+    #[test]
+    fn the_journals_may_take_what_is_free_beyond_one_reserve() {
+        let rooms = [4_000, 2_000, 1_000].map(|free_mib| {
+            let (disks, map) = cluster([free_mib; 3]);
+            disks.journal_room_bytes(&map, 1_000 << 20) >> 20
+        });
+        assert_eq!(rooms, [2_488, 488, 0]);
     }
 
     #[test]

@@ -59,6 +59,8 @@ pub(crate) struct PressureGauge {
     pub disk_spare_bytes: u64,
     /// The most journal that the disks allow between two calls for checkpoints.
     pub call_after_bytes: u64,
+    /// The same between two checkpoints of a shard, while they are tight.
+    pub journal_room_bytes: u64,
     pub spare: Spare,
     pub keepers: KeeperMemory,
     pub rules: RulesRoom,
@@ -240,6 +242,11 @@ impl PressureGauge {
             if self.disks.allow_trimming(map) { self.disk_spare_bytes } else { u64::MAX };
         let is_spent = self.disk_spare_bytes == 0;
         self.disk_room = if is_spent { Room::Full } else { self.disks.room(map, stored) };
+        self.journal_room_bytes = match self.disk_room {
+            Room::Plenty => u64::MAX,
+            Room::Tight => self.disks.journal_room_bytes(map, stored),
+            Room::Full => 0,
+        };
         self.disks.judge_state(map, (control.trim, control.horizon), now)
     }
 }

@@ -23,7 +23,7 @@ use crate::{Control, total};
 
 /// Journal bytes between two checkpoints of a shard, for each byte that all checkpoints have, compressed.
 const JOURNAL_PER_CHECKPOINT: u64 = 5;
-const SOONER_WHEN_TIGHT: u64 = 8;
+const SOONER_WHEN_FULL: u64 = 8;
 
 #[derive(Default)]
 pub(crate) struct SourceTracker {
@@ -47,7 +47,8 @@ pub(crate) struct SourceTracker {
     pub checkpoint_from: Time,
     /// The journals' bytes when that was set.
     called_at_bytes: u64,
-    disk_room: Room,
+    /// What tight disks have left for the journals.
+    journal_room_bytes: Option<u64>,
 }
 
 impl SourceTracker {
@@ -241,13 +242,13 @@ impl SourceTracker {
     pub fn plan(
         &mut self,
         control: &Control,
-        (disk_room, call_after_bytes): (Room, u64),
+        (disk_room, journal_room_bytes, call_after_bytes): (Room, u64, u64),
         (present, wall): (Time, Time),
         context: &mut Context,
     ) -> Duration {
         let now = context.now.uptime;
         self.steps.reach(control.horizon, self.saved.until, now);
-        (self.disk_room, self.led_since) = (disk_room, context.since);
+        (self.journal_room_bytes, self.led_since) = (Some(journal_room_bytes), context.since);
         let grown = journal_bytes(control).saturating_sub(self.called_at_bytes);
         if disk_room == Room::Full
             && grown >= self.checkpoint_after_bytes(control).min(call_after_bytes)
@@ -353,7 +354,8 @@ impl SourceTracker {
         }
         let least = control.map.shape.tuning.checkpoint_after_bytes;
         let worth = least.max(self.checkpoint_bytes().saturating_mul(JOURNAL_PER_CHECKPOINT));
-        if self.disk_room == Room::Plenty { worth } else { worth / SOONER_WHEN_TIGHT }
+        // Checkpoints that come sooner than they must only load the disks that are short of room.
+        self.journal_room_bytes.map_or(worth, |room| room.clamp(worth / SOONER_WHEN_FULL, worth))
     }
 
     /// Where they make room, the shards do not wait for their turns.
