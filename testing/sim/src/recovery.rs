@@ -11,7 +11,7 @@ use crate::run::Run;
 use crate::scenario::{FaultLevel, Feed, Scenario, WARM_UP};
 use crate::site::{Job, Site};
 use crate::slow_shard::SlowShard;
-use crate::world::{LinkFault, Side, slow_clock};
+use crate::world::{Hardware, LinkFault, Side, slow_clock};
 
 /// Four worker nodes share 32 shards, which get no routine checkpoint.
 fn start(adjust: impl Fn(&mut Scenario)) -> Run {
@@ -207,6 +207,44 @@ fn a_replay_from_a_slow_disk_does_not_depose_the_journals_leader() {
     lose_a_worker_node(&mut run);
     hold_until(&mut run, 30, |run| run.leader_of("journal-0") == leader);
     assert_eq!(run.status().packets.applied, run.status().packets.accepted);
+}
+
+/// Its slices are large enough for envelopes, and the journal's leader has them only on its disk.
+fn before_a_replay_from_the_disk() -> (Run, Hardware) {
+    let mut run = start(|scenario| {
+        scenario.fault_level = FaultLevel::Storm;
+        let shape = &mut scenario.charter.shape;
+        let tuning = &mut shape.tuning;
+        (tuning.batch_ms, tuning.batch_bytes, tuning.journal_cache_bytes) = (1_000, 50_000, 0);
+        shape.shards = 12;
+    });
+    hold_until(&mut run, 10, |_| true);
+    let hardware = run.site.hardware(run.leader_of("journal-0")).clone();
+    hardware.state().read_bytes.clear();
+    (run, hardware)
+}
+
+#[test]
+fn the_heirs_of_a_node_read_only_its_share_of_the_journal() {
+    let (mut run, hardware) = before_a_replay_from_the_disk();
+    let before = run.status().journal_bytes as usize;
+    lose_a_worker_node(&mut run);
+    hold_until(&mut run, 15, |_| true);
+    let (status, read) = (run.status(), hardware.state().read_bytes[&GroupId::Journal(0)]);
+    assert!(status.lag_ms < 2_000 && owners(&run).len() == 12, "{status:?}");
+    let since = status.journal_bytes as usize - before;
+    assert!((before / 8..since + before / 2).contains(&read), "{read} of {before} and {since}");
+}
+
+#[test]
+fn slices_that_rot_on_the_leaders_disk_are_replayed_from_another() {
+    let (mut run, hardware) = before_a_replay_from_the_disk();
+    for seed in 0..100 {
+        hardware.state().storage.disks[&GroupId::Journal(0)].corrupt(seed);
+    }
+    lose_a_worker_node(&mut run);
+    run.converge().and_then(|()| run.audit()).unwrap();
+    crate::check::check(&run.site.scenario, &run.site.record.lock()).unwrap();
 }
 
 #[test]
