@@ -69,6 +69,7 @@ pub struct Reactor {
     credential: CredentialFile,
     listener: Option<TcpListener>,
     may_accept: bool,
+    has_failed_to_accept: bool,
     gate: Gate,
     deliver: Box<dyn Fn(Incoming) + Send>,
     links: HashMap<ConnectionId, Link>,
@@ -94,6 +95,7 @@ impl Reactor {
             credential,
             listener,
             may_accept: false,
+            has_failed_to_accept: false,
             gate: Gate::default(),
             deliver,
             links: HashMap::new(),
@@ -272,7 +274,7 @@ impl Reactor {
                 Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => {
                     // Most likely out of files. With no stranger to close, the next check retries.
                     let stranger = self.gate.most_expendable();
-                    self.may_accept = stranger.is_some();
+                    (self.may_accept, self.has_failed_to_accept) = (stranger.is_some(), true);
                     stranger.inspect(|&id| self.close(id, &error, now));
                 }
                 _ => return self.may_accept = false,
@@ -294,7 +296,7 @@ impl Reactor {
     }
 
     fn check_links(&mut self, now: Instant) {
-        self.may_accept = self.listener.is_some();
+        self.may_accept |= mem::take(&mut self.has_failed_to_accept);
         let check = |link: &Link| match &mut link.connection.lock().session {
             None => Ok(()),
             Some(_) if link.role.is_none() && now >= link.handshake_deadline => {

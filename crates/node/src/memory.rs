@@ -1,7 +1,9 @@
 //! The memory limit of a node that is given none, and what it takes.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::OnceLock;
 
 use seine_cluster::MemoryLimit;
 use seine_net::Role;
@@ -25,9 +27,18 @@ pub fn default_limit(role: Role, local_keepers: Option<usize>) -> MemoryLimit {
 
 /// Of this process. Zero if the system does not say.
 pub fn resident_bytes() -> u64 {
-    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
-    let pages = sizes.split(' ').nth(1).and_then(|it| it.parse().ok());
-    pages.unwrap_or(0_u64) * rustix::param::page_size() as u64
+    resident_pages().unwrap_or(0) * rustix::param::page_size() as u64
+}
+
+fn resident_pages() -> Option<u64> {
+    // It is read in every round, and to open it costs more than to read it.
+    static SIZES: OnceLock<File> = OnceLock::new();
+    if SIZES.get().is_none() {
+        _ = SIZES.set(File::open("/proc/self/statm").ok()?);
+    }
+    let mut text = [0; 64];
+    let len = SIZES.get()?.read_at(&mut text, 0).ok()?;
+    str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok()
 }
 
 /// The machine's memory, or the limit of this process's control group if that is less.
@@ -56,6 +67,12 @@ fn group_limit(groups: &str, root: &Path) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_reading_of_the_resident_memory_is_fresh() {
+        let (before, block) = (resident_bytes(), std::hint::black_box(vec![1_u8; 256 << 20]));
+        assert!(before > 0 && resident_bytes() > before + block.len() as u64 / 2);
+    }
 
     #[test]
     fn a_parents_limit_binds_its_groups() {
