@@ -47,6 +47,11 @@ fn witnesses(placement: &Placement, log: Option<Status>) -> Vec<KeeperId> {
     log.filter(is_of_this_move).map_or(holders, |log| log.voters)
 }
 
+/// On tight disks, logs are trimmed in steps of no more than this.
+fn most_step_bytes(env: &ReplicaEnv) -> u64 {
+    env.view.clock.pressure.trim_after_bytes.unwrap_or(u64::MAX)
+}
+
 impl<M: StateMachine> Open<M> {
     pub fn observe(&mut self, env: &ReplicaEnv) {
         let placement = &env.view.map.groups[&env.group];
@@ -109,6 +114,8 @@ impl<M: StateMachine> Open<M> {
             }
             #[cfg(feature = "planted-bugs")]
             super::audit::note(env.group, self.applied, || self.machine.agreed_state());
+            // A restart applies the whole log in one turn, and it can be trimmed only at a snapshot.
+            self.take_snapshot_if_due(env);
             // To ask the machine after each entry would cost more than applying it.
             self.replica.expect_reads_from(0);
         }
@@ -208,22 +215,29 @@ impl<M: StateMachine> Open<M> {
         due.min(term.calls.drive(now, out)).min(term.health_at)
     }
 
-    fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
-        let tuning = &env.view.map.shape.tuning;
-        let most_bytes = env.view.clock.pressure.trim_after_bytes.unwrap_or(u64::MAX);
-        self.replica.set_segment_bytes(tuning.log_file_bytes.min(most_bytes));
+    fn take_snapshot_if_due(&mut self, env: &ReplicaEnv) {
+        let least_bytes = env.view.map.shape.tuning.snapshot_after_bytes.min(most_step_bytes(env));
         // A snapshot must cost less than the log that it replaces.
-        let least_bytes = tuning.snapshot_after_bytes.min(most_bytes).max(1);
-        // They wait in memory until the log can be trimmed, so large ones make for fewer trims.
-        let has_room = || {
-            self.snapshots.iter().map(|(_, it)| it.len() as u64).sum::<u64>()
-                < WAITING_SNAPSHOT_BYTES
-        };
-        if self.log_bytes >= least_bytes.max(2 * self.snapshot_bytes) && has_room() {
+        if self.log_bytes < least_bytes.max(2 * self.snapshot_bytes).max(1) {
+            return;
+        }
+        // They wait in memory until the log can be trimmed, so large ones are spread over its length.
+        let waiting_bytes: u64 = self.snapshots.iter().map(|(_, it)| it.len() as u64).sum();
+        let fitting = (WAITING_SNAPSHOT_BYTES / self.snapshot_bytes.max(1)).max(1);
+        if self.snapshots.is_empty()
+            || waiting_bytes < WAITING_SNAPSHOT_BYTES
+                && self.log_bytes >= self.replica.status().disk_bytes / fitting
+        {
             let snapshot = self.machine.snapshot();
             (self.snapshot_bytes, self.log_bytes) = (snapshot.len() as u64, 0);
             self.snapshots.push_back((self.applied, snapshot));
         }
+    }
+
+    fn compact(&mut self, env: &ReplicaEnv) -> Result<(), Rejection> {
+        let file_bytes = env.view.map.shape.tuning.log_file_bytes;
+        self.replica.set_segment_bytes(file_bytes.min(most_step_bytes(env)));
+        self.take_snapshot_if_due(env);
         if self.snapshots.is_empty() {
             return Ok(());
         }

@@ -248,6 +248,24 @@ fn slices_that_rot_on_the_leaders_disk_are_replayed_from_another() {
 }
 
 #[test]
+fn a_keeper_that_restarts_trims_its_logs_with_the_others() {
+    let mut run = start(|scenario| {
+        let tuning = &mut scenario.charter.shape.tuning;
+        (tuning.checkpoint_after_ms, tuning.snapshot_after_bytes) = (6_000, 2_000);
+        tuning.log_file_bytes = 4_000;
+    });
+    hold_until(&mut run, 12, |_| true);
+    let leader = run.leader_of("journal-0");
+    let keepers = (0..3).map(|nth| run.site.the(Job::Keeper(nth)));
+    let restarted = keepers.into_iter().find(|id| *id != leader).unwrap();
+    run.site.world.kill(restarted);
+    hold_until(&mut run, 16, |_| true);
+    let [own, others] = [restarted, leader]
+        .map(|id| run.site.hardware(id).state().storage.disks[&GroupId::Journal(0)].used_bytes());
+    assert!((others * 3 / 4..others * 5 / 4).contains(&own), "{own} beside {others}");
+}
+
+#[test]
 fn a_node_whose_round_would_take_seconds_keeps_its_shards_through_elections() {
     let mut run = start(|scenario| {
         (scenario.worker_nodes, scenario.worker_clock) = (vec![1], slow_clock);
