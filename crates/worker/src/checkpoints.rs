@@ -164,7 +164,11 @@ impl Checkpointer {
         let (mut due, has_gathered) = (Vec::new(), self.stagger.laps >= self.gathers_until);
         for slot in slots.values_mut() {
             let first = || self.stagger.first(slot.id, slot.checkpointed, period, clock);
-            let turn = *slot.turn.get_or_insert_with(first);
+            let turn = slot.turn.get_or_insert_with(first);
+            if slot.checkpointed >= slot.time {
+                *turn = self.stagger.skip(slot.id, *turn, slot.time);
+            }
+            let turn = *turn;
             let is_called = slot.holds_up_shift()
                 || (slot.checkpointed.saturating_add(1)..=slot.time)
                     .contains(&clock.calls_for_checkpoints_from());

@@ -58,6 +58,16 @@ impl Stagger {
         Turn { laps: self.next(shard, time).laps.min(latest), after }
     }
 
+    /// For a shard with nothing new to save, as while time stands. If its turn waited, all shards would
+    /// take theirs as a repair begins, and save next to nothing.
+    pub fn skip(&self, shard: ShardId, turn: Turn, reached: Time) -> Turn {
+        if reached == turn.after && self.laps >= turn.laps {
+            self.next(shard, reached)
+        } else {
+            turn
+        }
+    }
+
     /// By how many laps the turn has passed.
     pub fn overdue(&self, turn: Turn, reached: Time) -> Option<f64> {
         (reached > turn.after && self.laps >= turn.laps).then_some(self.laps - turn.laps)
@@ -94,6 +104,21 @@ mod tests {
             assert_eq!(taken.iter().sum::<usize>(), 100 * laps);
             assert!(taken.iter().all(|count| count.abs_diff(100 * laps / 90) <= 2), "{taken:?}");
         }
+    }
+
+    #[test]
+    fn turns_that_pass_while_time_stands_do_not_all_come_as_it_goes_on() {
+        let mut stagger = Stagger::default();
+        let mut turns = Vec::from_iter((0..90).map(|id| (id, stagger.next(id, 5))));
+        for second in 0..=70 {
+            stagger.follow(ms(1_000 * second), PERIOD, &Clock::default());
+            turns.iter_mut().for_each(|(id, turn)| *turn = stagger.skip(*id, *turn, 5));
+        }
+        let due_after = [71, 85, 90, 100].map(|second| {
+            stagger.follow(ms(1_000 * second), PERIOD, &Clock::default());
+            turns.iter().filter(|(_, turn)| stagger.overdue(*turn, 6).is_some()).count()
+        });
+        assert!(matches!(due_after, [..=5, 40..=50, _, 90]), "{due_after:?}");
     }
 
     #[test]
