@@ -38,6 +38,8 @@ const DISK_PER_STATE_BYTE: u64 = 2;
 const FREE_PER_UNTRIMMED: u64 = 16;
 const LEAST_TRIM_BYTES: u64 = 64 << 10;
 const TRIMMING_NEEDS_BYTES: u64 = 1 << 20;
+/// A disk with so many times less room than the others is a fault, and no checkpoint waits for it.
+const SPARED_WITHIN: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Room {
@@ -260,7 +262,8 @@ impl Disks {
         let has_room = |keeper: &KeeperId| self.free_bytes(*keeper) >= Some(LEAST_TRIM_BYTES);
         let spared =
             holders.filter(|it| has_room(it) && !self.down.contains(it) && !self.stays_low);
-        Some(spared.filter_map(room).fold(of_majority, u64::min))
+        let spared = spared.filter_map(room).filter(|it| *it >= of_majority / SPARED_WITHIN);
+        Some(spared.fold(of_majority, u64::min))
             .filter(|it| *it < self.next_checkpoint_bytes)
     }
 
@@ -376,6 +379,16 @@ mod tests {
             disks.journal_room_bytes(&map, 1_000 << 20) >> 20
         });
         assert_eq!(rooms, [2_488, 488, 0]);
+    }
+
+    #[test]
+    fn checkpoints_wait_for_the_fullest_disk_only_if_the_others_are_nearly_as_full() {
+        let rooms = [700, 20].map(|free_mib| {
+            let (mut disks, map) = cluster([free_mib, 2_100, 2_100]);
+            disks.next_checkpoint_bytes = 1_240 << 20;
+            disks.checkpoint_room_bytes(&map).map(|bytes| bytes >> 20)
+        });
+        assert_eq!(rooms, [Some(693), None]);
     }
 
     #[test]
