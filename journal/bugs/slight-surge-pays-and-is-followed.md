@@ -8,9 +8,12 @@
 - Any trial made each surge that was not of SYNs *followed*, so that its conversations would be known, and that never ended. At the spool's exit, following one set means decoding and sorting every frame, at about 500 ns each.
   A flood of SYNs was followed there too once it neared the memory's room, though nothing that is learnt spares a SYN.
 
-**Fix.** A surge is *slight* if it has under a tenth of the other work, unless it is one of many alike that have more together. It then neither pays nor is followed. Sets are compared by their means of a second: a batch has about six samples of such a set,
+**Fix.** A surge is *slight* if it has under a tenth of the other work, unless it is one of many alike that have a third of all together. It then neither pays nor is followed.
+For the disks, surges pay only if they have that third, and then only those with a quarter of the largest's work. Sets are compared by their means of a second: a batch has about six samples of such a set,
 and one batch in 5,000 would have shown a tenth. Following ends with the trial and its cut, and SYNs are not followed at the spool's exit.
 
-**Cost.** A flood that adds under a tenth to its tap's work is no longer refused for the disks. If it fills them, alerts wait as for any other traffic.
+The first version asked only for a tenth together, for time and disks alike. On the next slice plain surges had 7% of the work, and DNS was refused for 2 s on each tap. At full size they had 15%, and were refused for the disks with no flood at all.
 
-**Tests.** `a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed` and `no_spooled_frame_is_looked_at_for_a_flood_of_syns_that_is_not_refused`.
+**Cost.** A flood with under a third of its tap's work is no longer refused for the disks. If it fills them, alerts wait as for any other traffic.
+
+**Tests.** `a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed`, `nor_do_several_that_have_a_fifth_of_it_together` and `no_spooled_frame_is_looked_at_for_a_flood_of_syns_that_is_not_refused`.

@@ -157,7 +157,7 @@ impl Floodgate {
         self.find_burdens(census, &means, &room, hindsight.is_some(), now);
         let other = self.measure(&news, means.is_on_trial, now, hindsight);
         self.other += (other - self.other) * news.seconds / (news.seconds + LATELY_S);
-        let slight_under = self.slight_under();
+        let (slight_under, disks_from) = self.payers_from();
         let shares = self.shares(&means, other, slight_under);
         self.largest_payer = (self.watches.iter().zip(&shares))
             .filter_map(|(watch, share)| {
@@ -174,7 +174,7 @@ impl Floodgate {
             };
             // State shrinks as soon as its flood is refused, which is no reason to let that in again.
             let lacks_disk = means.lacks_disk || watch.has_lacked_disk && means.are_disks_tight;
-            watch.has_lacked_disk = lacks_disk && may_pay;
+            watch.has_lacked_disk = lacks_disk && watch.is_surge && watch.lately >= disks_from;
             if means.cut.is_none() && !(means.is_late || means.is_on_trial || lacks_disk) {
                 watch.give_back();
             }
@@ -195,11 +195,13 @@ impl Floodgate {
         self.surges().map(work).fold((0.0, 0.0), |(all, most), it| (all + it, it.max(most)))
     }
 
-    /// A surge with less work a second causes no lack, and its refusal would end none. Many small ones can.
-    fn slight_under(&self) -> f64 {
+    /// The work a second from which a surge may pay for time, and for disks. A smaller one causes no lack, and its
+    /// refusal would end none. Plain traffic has some surges, such as resolvers that are seen from the start.
+    fn payers_from(&self) -> (f64, f64) {
         let (all, largest) = self.surging(|it| it.lately);
-        let noise = self.other * (SAME_WORK - 1.0);
-        if all < noise { noise } else { noise.min(largest * BYSTANDER_UNDER[0]) }
+        let (noise, much) = (self.other * (SAME_WORK - 1.0), MUCH_WORK * (all + self.other));
+        let like_largest = largest * BYSTANDER_UNDER[0];
+        if all < much { (noise, f64::INFINITY) } else { (noise.min(like_largest), like_largest) }
     }
 
     fn find_surges(&mut self, census: &Census, now: Time) {

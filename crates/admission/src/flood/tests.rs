@@ -290,6 +290,16 @@ fn a_surge_that_is_a_slight_part_of_the_work_neither_pays_nor_is_followed() {
 }
 
 #[test]
+fn nor_do_several_that_have_a_fifth_of_it_together() {
+    let of_four = |rng: &mut Rng| {
+        let victims = (0..4).cycle().map(|nth| Addr::v4(0x2000_0001 + (nth << 29)));
+        Vec::from_iter(victims.zip(datagrams(108)(rng)).map(|(dst, it)| Packet { dst, ..it }))
+    };
+    let gate = in_hindsight((1, Means { lacks_disk: true, is_on_trial: true, ..AMPLE }), of_four);
+    assert!(gate.surges().count() == 4 && gate.screen.is_open());
+}
+
+#[test]
 fn no_spooled_frame_is_looked_at_for_a_flood_of_syns_that_is_not_refused() {
     let watched = Means { room_bytes: Some(100 << 20), is_on_trial: true, ..AMPLE };
     let gate = in_hindsight((1, watched), |rng| {
