@@ -108,6 +108,11 @@ impl Culler {
         self.floodgate.has_large_flood()
     }
 
+    /// Whether it reads every frame of a chunk.
+    pub fn is_at_work(&self) -> bool {
+        !self.floodgate.screen.is_open() || self.ration.is_some()
+    }
+
     pub fn demand(&self) -> Demand {
         self.floodgate.demand()
     }

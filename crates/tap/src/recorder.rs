@@ -28,7 +28,7 @@ const SLACK: Time = timing::span(timing::CAPTURE);
 /// A loss that is known this soon falls within the second for which a try waits.
 const IN_TIME_FOR_A_TRY: Time = SECOND * 7 / 10;
 /// Frames read between two looks at the clock and the network.
-const FRAMES_AT_ONCE: usize = 32_768;
+pub(super) const FRAMES_AT_ONCE: usize = 32_768;
 /// Between two looks at a chunk's size, it takes frames of at most this many times its size.
 const SIZES_AT_ONCE: usize = 8;
 /// Frames can wait in the ring for this long before the first is read.

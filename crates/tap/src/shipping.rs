@@ -7,8 +7,9 @@ use seine_model::Time;
 
 use super::cull::{Allowance, Culler};
 use super::holdings::Holdings;
-use super::recorder::Recorder;
+use super::recorder::{FRAMES_AT_ONCE, Recorder};
 use super::spool::Spool;
+use super::timers::RING_FIRST_FOR;
 use super::undated::Undated;
 use super::writer::{Others, Writer};
 use super::{Shipment, TapIngress};
@@ -27,6 +28,7 @@ pub(super) struct Shipping {
     /// Its next chunk stays in the spool, since the cluster has work enough.
     is_held_back: bool,
     culler: Culler,
+    culled_at: Duration,
     /// The frames that it has refused in this turn, and those in the spool that it has yet to send.
     refused_frames: u64,
     unsent_frames: u64,
@@ -159,7 +161,11 @@ impl TapIngress {
             lack: &|gap| have_joined && streams.may_pass(self.id, gap, mark),
             may_fill: &|from, flaw| fillers.may_fill(from, flaw),
         };
+        // Culling costs more than reading, and a late frame is better than a dropped one.
+        let may_cull = has_time || now.uptime - self.shipping.culled_at >= RING_FIRST_FOR;
+        let mut culled_frames = 0;
         while held.spool.is_listed()
+            && (may_cull || !self.shipping.culler.is_at_work())
             && !self.turns.makes_way()
             // Memory that was full at control's last word may not be by now.
             && (is_in_touch || !view.clock.pressure.is_memory_full())
@@ -181,6 +187,9 @@ impl TapIngress {
             let accepted = chunk.batch.accepted;
             let chunk = self.shipping.culler.apply(chunk, allowance).map_err(crate::other)?;
             self.shipping.refused_frames += accepted - chunk.batch.accepted;
+            if self.shipping.culler.is_at_work() {
+                (self.shipping.culled_at, culled_frames) = (now.uptime, culled_frames + accepted);
+            }
             // Nothing narrower has kept this backlog within the memory.
             let lacks_memory = Pressure::affordable(view.clock.pressure.memory_share, false) == 0.0;
             let mut chunk =
@@ -201,7 +210,7 @@ impl TapIngress {
                 observe(Shipment::of(writer, batch, &chunk));
             }
             // A backlog must not keep the ring waiting.
-            if !has_time {
+            if !has_time || culled_frames >= FRAMES_AT_ONCE as u64 {
                 break;
             }
         }

@@ -25,3 +25,5 @@ pub const MAKES_WAY_FOR: Duration = Duration::from_nanos(FAR + SECOND / 2);
 pub const SUCCESSOR_PATIENCE: Duration = Duration::from_nanos(OVERLAP + 2 * SECOND);
 /// The same for a cluster that takes no frames.
 pub const STOP_PATIENCE: Duration = ms(4_000);
+/// While the ring has frames, one chunk is culled in this time, so that the tap does not go missing.
+pub const RING_FIRST_FOR: Duration = ms(1_000);
