@@ -6,3 +6,39 @@ Written before any machine was borrowed. With those settings, and with admission
 One machine has no link or disk for each node, and can make a tenth of the load at most.
 
 [The slice](a-slice-of-the-day.md) on ten machines rehearses it. The full size needs the 73 machines of the earlier tables and an archiver. A day of 600 s has every phase.
+
+## The first slice (4c152b40)
+    day.py --size 0.077 --taps 5 --seconds 400 --seed 2701101
+
+Three keepers of 4 cores and 8 GiB of disk, three worker machines of 5, two of 6 for ingress, an archiver and a recorder, for 7 core-hours. **It lost frames that 0.7.0 had kept:** 70M were dropped, 1.7M honest ones were refused, and 1,422 of 8,696 attacks were missed.
+Until the flood, alerts took a median of 0.4 s, and 6.9 s in the opening. From the flood on, the taps never caught up, so the faults' own delays are hidden.
+
+| Found | Evidence |
+|---|---|
+| Any backlog made the gate after the spool decode every frame, for 15 minutes. | It took 400 ns a frame on the ring's thread. Taps were 11 s behind while workers were a quarter busy. |
+| Tight disks made any surge pay, however small. | Honest DNS was refused as a flood for 90 s. |
+| Tight disks held a repair to 1.15 times the traffic's pace. | The status said `disks_tight` with 4.0 of 7.8 GB used. Each keeper wrote 125 to 135 MB/s. |
+| The keeper that came back from its power loss filled its disk. | All its replicas stopped with "No space left on device". |
+| One worker machine had all shards in the opening. | 12 of the 15 worker cores were idle. |
+
+## First table (4c152b40)
+The full size, with seed 2701102, on 74 machines with 394 cores. We stopped it after 140 s and 37 core-hours, since **it had collapsed in the opening, with no flood and no fault.** 761M honest frames were refused and 103M dropped, and alerts were 65 s behind. 0.7.0, with the settings off, had been 5 s late there and lost nothing.
+
+Times are seconds, and each cell of machines is half / 90% / the last. [The earlier tables](where-the-time-goes.md#how-the-limits-were-counted) say how the limits were counted. Shares are of all cores of ingress, keepers and workers, and the generator takes another 4%.
+
+| Phase | Taps | Worker nodes | Saved | Limit | Computing | Sending and disks | Withheld; idle | What the last ones waited for |
+|---|---|---|---|---|---|---|---|---|
+| The opening, typical | 10.2 / 17.7 / 19.4 | 19.7 / 19.7 / 19.7 | **20.0** | 1.0 | 6% | 7% | 2%; 81% | Their own windows. Worker nodes stood at the horizon in 52% of the readings. |
+| Seconds 40 to 60, typical | 47.1 / 47.6 / 49.7 | 49.9 / 49.9 / 50.0 | **50.3** | 0.03 | 11% | 9% | 4%; 73% | One ingress machine with no idle core, which held the horizon 78% of the time |
+
+| Found | Evidence |
+|---|---|
+| **The hold measured its own window.** | Each tap sent one batch, waited 2 s for its save, and then sent the next. At second 3.5 all 64 concluded that the cluster could not manage them, while workers were 5% busy. |
+| A burst that had ended passed for hopeless. | The flows open in 1.05 s, and the cut came 2.5 s later. |
+| One slow ingress machine made the others refuse. | Their second cuts had a capacity of a thirtieth of the first's. |
+
+No model had shown it, since a send is saved within 0.3 s on one machine. So the machines were waiting, and the cure was again coordination.
+
+## The second question
+Written before the machines were borrowed. The hold now opens while no stage has a queue, small surges neither pay nor are followed, and a pool spreads over all machines. Does the day get through its opening and its flood, and what do the faults cost then?
+The slice runs beside it on machines of its own, since its three keepers show the disks' limits, and the full size does not.
