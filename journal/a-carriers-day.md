@@ -42,3 +42,30 @@ No model had shown it, since a send is saved within 0.3 s on one machine. So the
 ## The second question
 Written before the machines were borrowed. The hold now opens while no stage has a queue, small surges neither pay nor are followed, and a pool spreads over all machines. Does the day get through its opening and its flood, and what do the faults cost then?
 The slice runs beside it on machines of its own, since its three keepers show the disks' limits, and the full size does not.
+
+## The second slice (e8176e43)
+Seed 2701103. No frame was dropped, and the opening took 2.4 s. But 1.6M refused frames lay in runs that also refused honest DNS, and the run ended 66 s behind, so its last 1,034 attacks had not been named yet.
+
+| Alerts | Median | Slowest | What bound them |
+|---|---|---|---|
+| The opening | 0.8 s | 2.4 s | |
+| The pool doubles; the partitions double | 0.5 s; 0.4 s | 0.7 s | |
+| The flood | 0.7 s | 3.6 s | It was let in for 15 s, until the disks were tight. |
+| A tap is cut off: saved, from its return | 12.9 s | 25.1 s | The returned tap got 26 MB/s. Each keeper wrote 200 MB/s, which is its limit, and only 85 of those were journals. |
+| A worker machine freezes, amid that repair. | 11.1 s | 16.8 s | The repair. The freeze added about 6 s. |
+| A keeper loses power. | 4.9 s | 9.5 s | |
+| Afterwards | 23.6 s | 67 s | The keeper that came back filled its disk, and all taps waited for it. |
+
+## Second table (e8176e43)
+Seed 2701104. We stopped it after 480 s, at 80 s behind, and both runs together cost 80 core-hours. The readings of the archiver, of one worker machine and of one ingress machine were too large for the fetch, and were lost. Its alerts were not judged.
+
+**The opening lost nothing, and took 4.2 s.** The rest failed for three other reasons.
+
+| From second | What happened | Why |
+|---|---|---|
+| 45 | 245M records were given up, with no fault. Their backlog of 2 to 3.7 GiB lay in every checkpoint, and made the disks tight. | One archiver was too few. Its link carried 170 MB/s, which is its limit, while half of its cores idled. The manual's sizing had no archivers. |
+| 65 | Alerts fell 11 s behind before the flood, and 58M frames were dropped in it. | One ingress machine lost half of its time to its host. Its taps were behind already when the gate after the spool began to take their threads from the rings. |
+| 385 | The repair turned into a pace of 0.7, and ten ingress machines took honest UDP for a flood. | One robbed worker machine paced all others for 68 s. Five others had been shunned by then, two of them in the opening, and no more could be. Four of them stood idle. |
+
+## The third question
+Written before the machines were borrowed. With denser checkpoints, a keeper that trims while it catches up, and lateness that blames only what has grown, does the slice keep its bounds? The full size waits for the last code, so the slice's ten machines suffice.
