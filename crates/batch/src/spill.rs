@@ -121,8 +121,10 @@ impl Pen<'_> {
             self.put([number as u8 | 0x80]);
             number >>= 7;
         }
+        // Adding the high bits to themselves moves them up by one.
         let is_long = u8::from(number >= 0x80);
-        self.put_first([number as u8 & 0x7f | is_long << 7, (number >> 7) as u8], 1 + is_long);
+        let both = (number + (number & !0x7f)) as u16 | u16::from(is_long) << 7;
+        self.put_first(both.to_le_bytes(), 1 + is_long);
     }
 }
 

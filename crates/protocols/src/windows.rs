@@ -55,15 +55,15 @@ fn scan<const N: usize>(
 ) -> Option<usize> {
     let windows = bytes.len() + 1 - N;
     // Hiding that they overlap makes each a plain load, and not a shuffle of another.
-    let mut shifted: [_; N] = std::hint::black_box(std::array::from_fn(|by| &bytes[by..]));
-    // With one length, they need one check.
-    shifted.iter_mut().for_each(|it| *it = &it[..windows]);
+    let shifted: [_; N] = std::hint::black_box(std::array::from_fn(|by| bytes[by..].as_ptr()));
+    assert!(windows >= BLOCK_BYTES);
     for unseen in (0..windows).step_by(BLOCK_BYTES) {
         // The last block overlaps the one before it.
         let start = unseen.min(windows - BLOCK_BYTES);
         let mut blocks = [&[0; BLOCK_BYTES]; N];
         for by in 0..N {
-            blocks[by] = shifted[by][start..].first_chunk().expect("the last window is whole");
+            // SAFETY: its last byte is one of the last window's at most. Checks would double the work.
+            blocks[by] = unsafe { &*shifted[by].add(start).cast() };
         }
         let mut flags = [0; BLOCK_BYTES];
         for at in 0..BLOCK_BYTES {
