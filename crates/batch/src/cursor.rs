@@ -77,7 +77,7 @@ impl Cursor {
 
     /// Goes back to the first frame.
     pub fn rewind(&mut self) {
-        self.gauges.iter_mut().for_each(|gauges| gauges.at = 0);
+        self.gauges.iter_mut().for_each(|gauges| gauges.rewind());
         *self = Self::gauged(std::mem::take(&mut self.slice), self.gauges.take());
     }
 

@@ -1,7 +1,8 @@
 //! The [gauges](Gauge) of a slice's packets, which go before it while records of flows are wanted.
 //!
 //! ```text
-//! gauged slice = GAUGED varint length, a gauge for each of its first packets, slice
+//! gauged slice = PACKED varint length, the packed gauges of its first packets, slice
+//!              | PLAIN varint length, those gauges, slice
 //! ```
 
 use bytes::Bytes;
@@ -9,17 +10,21 @@ use seine_model::{Gauge, Gauges, prefetch, prefetch_to_write, put_varint, take_v
 
 use crate::draft::Draft;
 use crate::format::kind;
+use crate::packing::{Packer, Unpacker};
 use crate::spill::Spill;
-use crate::{Cursor, Record};
+use crate::{Cursor, Record, SliceError};
 
-/// In the place of a version.
-const GAUGED: u8 = 0x80;
+/// In the place of a version. 0.7.0 knows only the first.
+const PLAIN: u8 = 0x80;
+const PACKED: u8 = 0x81;
 /// A shard's buffer is kept for the next batch unless a burst made it larger than this.
 const KEPT_BUFFER_BYTES: usize = 1 << 18;
 
 /// Those of the batch that is being written.
 pub(crate) struct Gauging {
     by_shard: Vec<Vec<u8>>,
+    packer: Packer,
+    /// They take no more in the batch.
     pub bytes: usize,
     /// The batch had packets before the first was gauged.
     began_late: bool,
@@ -28,7 +33,7 @@ pub(crate) struct Gauging {
 impl Gauging {
     pub fn new(shards: usize, began_late: bool) -> Box<Self> {
         let by_shard = vec![Vec::new(); shards];
-        Box::new(Self { by_shard, bytes: 0, began_late })
+        Box::new(Self { by_shard, packer: Packer::default(), bytes: 0, began_late })
     }
 
     /// Starts loading the places of their gauges.
@@ -58,11 +63,15 @@ impl Gauging {
     pub fn put_before(&mut self, (shard, slice): (usize, &[u8]), data: &mut Vec<u8>) {
         let gauges = &mut self.by_shard[shard];
         if !gauges.is_empty() {
-            let lacking = if self.began_late { lacking(slice, gauges) } else { 0 };
-            data.push(GAUGED);
-            put_varint(data, (lacking * Gauge::LEAST_BYTES + gauges.len()) as u64);
-            data.resize(data.len() + lacking * Gauge::LEAST_BYTES, 0);
-            data.append(gauges);
+            if self.began_late {
+                let unknown = vec![0; lacking(slice, gauges) * Gauge::LEAST_BYTES];
+                gauges.splice(..0, unknown);
+            }
+            match self.packer.pack(gauges) {
+                packed if bytes_of(&packed) < gauges.len() => put_all(PACKED, &packed, data),
+                _ => put_all(PLAIN, &[gauges], data),
+            }
+            gauges.clear();
             gauges.shrink_to(KEPT_BUFFER_BYTES);
         }
     }
@@ -83,50 +92,97 @@ fn lacking(slice: &[u8], mut gauges: &[u8]) -> usize {
     lacking
 }
 
+fn bytes_of(parts: &[&[u8]]) -> usize {
+    parts.iter().map(|part| part.len()).sum()
+}
+
+fn put_all(form: u8, parts: &[&[u8]], data: &mut Vec<u8>) {
+    data.push(form);
+    put_varint(data, bytes_of(parts) as u64);
+    parts.iter().for_each(|part| data.extend_from_slice(part));
+}
+
+/// The same slices as 0.7.0 reads them. Takes and gives each shard's length, and all their bytes.
+pub fn with_plain_gauges(
+    slices: &[(u16, u32)],
+    data: &Bytes,
+) -> Result<(Vec<(u16, u32)>, Bytes), SliceError> {
+    let (mut rest, mut lengths, mut out) = (data.clone(), Vec::new(), Vec::new());
+    for &(shard, len) in slices {
+        if len as usize > rest.len() {
+            return Err(SliceError::Malformed);
+        }
+        let (mut slice, start) = (rest.split_to(len as usize), out.len());
+        if let Some(mut gauges) = GaugeCursor::split_off(&mut slice) {
+            let mut plain = Vec::new();
+            while gauges.put_next(&mut plain) {}
+            put_all(PLAIN, &[&plain], &mut out);
+        }
+        out.extend_from_slice(&slice);
+        lengths.push((shard, (out.len() - start) as u32));
+    }
+    Ok((lengths, out.into()))
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct GaugeCursor {
-    bytes: Bytes,
-    /// Where the last packet's begins, and the next one's.
-    last_at: usize,
-    pub at: usize,
+    packed: Bytes,
+    place: Unpacker,
 }
 
 impl GaugeCursor {
     /// Takes them off a slice that has any.
     #[inline]
     pub fn split_off(slice: &mut Bytes) -> Option<Box<Self>> {
-        let mut rest = slice.strip_prefix(&[GAUGED])?;
+        let [form @ (PLAIN | PACKED), ref rest @ ..] = **slice else { return None };
+        let mut rest = rest;
         let len = usize::try_from(take_varint(&mut rest)?).ok().filter(|len| *len < rest.len())?;
         let start = slice.len() - rest.len();
-        Some(Box::new(Self {
-            bytes: slice.split_to(start + len).split_off(start),
-            last_at: 0,
-            at: 0,
-        }))
+        let mut packed = slice.split_to(start + len).split_off(start);
+        if form == PLAIN {
+            packed = Packer::default().pack(&packed).concat().into();
+        }
+        Some(Box::new(Self { place: Unpacker::new(&packed), packed }))
+    }
+
+    pub fn rewind(&mut self) {
+        self.place = Unpacker::new(&self.packed);
     }
 
     /// Starts loading the next ones, and says where they begin.
-    pub fn prefetch(&self) -> usize {
-        self.bytes[self.at..].chunks(64).take(8).for_each(|line| prefetch(line.as_ptr()));
-        self.at
+    pub fn prefetch(&self) -> Unpacker {
+        for ahead in self.place.places().into_iter().filter_map(|at| self.packed.get(at..)) {
+            ahead.chunks(64).take(4).for_each(|line| prefetch(line.as_ptr()));
+        }
+        self.place
     }
 
     pub fn skip_one(&mut self) {
-        let mut unread = &self.bytes[self.at..];
-        let len = Gauge::take(&mut unread).len();
-        self.at = self.bytes.len() - unread.len();
-        self.last_at = self.at - len;
+        self.place.next(&self.packed);
     }
 
-    /// That which it has just skipped.
-    pub fn last(&self) -> &[u8] {
-        &self.bytes[self.last_at..self.at]
+    /// Writes the next as [`Gauge::put`] did, and says whether there was one.
+    pub fn put_next(&mut self, out: &mut Vec<u8>) -> bool {
+        let Some((word, note)) = self.place.next(&self.packed) else { return false };
+        out.extend_from_slice(&word.to_le_bytes());
+        out.extend_from_slice(note);
+        true
     }
 
     /// Goes back to a place, and reads from there those of some arrivals.
-    pub fn read(&mut self, at: usize, arrivals: std::ops::Range<usize>, into: &mut Gauges) {
-        let mut unread = &self.bytes[at..];
-        into.read(arrivals.start, arrivals.len(), &mut unread);
-        self.at = self.bytes.len() - unread.len();
+    pub fn read(
+        &mut self,
+        mut place: Unpacker,
+        arrivals: std::ops::Range<usize>,
+        into: &mut Gauges,
+    ) {
+        let packed = &self.packed[..];
+        into.read_by(
+            arrivals.start,
+            arrivals.len(),
+            #[inline(always)]
+            || place.next(packed),
+        );
+        self.place = place;
     }
 }

@@ -159,7 +159,7 @@ impl Unpacked {
         self.base += (cursor.slice.len() as u64).next_multiple_of(GAP) + GAP;
         self.count = 0;
         self.odd.clear();
-        let first_gauge = cursor.gauges.as_ref().map_or(0, |gauges| gauges.prefetch());
+        let first_gauge = cursor.gauges.as_ref().map(|gauges| gauges.prefetch());
         self.read_records(cursor, (source, until), base, &mut sum)?;
         let first_series = self.burst.series.len();
         if self.spell_out(&cursor.slice, base).is_none() {
@@ -175,7 +175,7 @@ impl Unpacked {
         } else {
             sum += self.finish(first_arrival, first_series);
         }
-        if let Some(gauges) = &mut cursor.gauges {
+        if let Some((gauges, first_gauge)) = cursor.gauges.as_mut().zip(first_gauge) {
             let arrivals = first_arrival..self.burst.arrivals.len();
             gauges.read(first_gauge, arrivals, &mut self.burst.gauges);
         }

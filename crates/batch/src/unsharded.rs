@@ -64,6 +64,7 @@ impl<Note> Unsharded<Note> {
                 return Err(SliceError::Malformed);
             }
             let mut cursor = Cursor::new(rest.split_to(len as usize));
+            let mut gauges = cursor.gauges.take();
             while !cursor.is_empty() {
                 let (kind, tail) = cursor.read_with_tail(&mut record)?;
                 let packet = record.has_packet.then_some(&record.packet);
@@ -71,8 +72,8 @@ impl<Note> Unsharded<Note> {
                     Some(it) => draft::copy(&self.sharder, it, (kind, tail), &mut self.spill),
                     None => Draft::empty(record.packet.stamp),
                 };
-                if let Some(gauges) = cursor.gauges.as_ref().filter(|_| record.has_packet) {
-                    draft.set_gauge(&mut self.spill, |out| out.extend_from_slice(gauges.last()));
+                if let Some(gauges) = gauges.as_mut().filter(|_| record.has_packet) {
+                    draft.set_gauge(&mut self.spill, |out| _ = gauges.put_next(out));
                 }
                 self.drafts.push(draft);
                 self.notes.push((record.ends, note(packet, shard)));

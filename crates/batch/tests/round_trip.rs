@@ -531,3 +531,26 @@ fn rules_that_read_no_host_see_none_that_was_shipped_for_others() {
     let differing = promised.iter().zip(payloads(read(&narrow, false))).filter(|(a, b)| *a != b);
     assert!(differing.count() > 1000);
 }
+
+#[test]
+fn packed_gauges_read_as_the_plain_ones_of_the_last_release() {
+    let mut encoder = Encoder::new(Sharder::new(1, 1), &Needs { history: true, ..needs(false) });
+    let (mut plain, mut expected) = (Vec::new(), Vec::new());
+    for time in 0..30 {
+        let (stamp, ip_len) =
+            (Stamp { time, ..Stamp::default() }, [52, 1500, 9000][time as usize % 3]);
+        let packet =
+            Packet { stamp, dst: Addr::v4(2), proto: proto::UDP, ip_len, ..Packet::default() };
+        encoder.push(stamp, Some(&packet));
+        seine_protocols::put_gauge(&packet, &mut plain);
+        expected.push((ip_len as u16, Vec::new()));
+    }
+    let packed = encoder.finish();
+    let (slices, data) =
+        seine_batch::with_plain_gauges(&packed.slices, &packed.data.clone().into()).unwrap();
+    assert!(data.starts_with(&[&[0x80, 120], &plain[..], &[6]].concat()));
+    assert_eq!((slices[0].1 as usize, data.len() - packed.data.len()), (data.len(), 51));
+    for batch in [Batch { slices, data: data.into(), ..packed.clone() }, packed] {
+        assert_eq!([gauges_of(&batch, 0), gauges_of(&batch, 7)], [&expected[..], &expected[7..]]);
+    }
+}

@@ -94,6 +94,26 @@ impl Gauge {
         own
     }
 
+    /// The bytes of the note that follows this word, if it has one. Gives `None` where that is cut short.
+    #[inline(always)]
+    pub fn note_after(word: u32, bytes: &[u8]) -> Option<&[u8]> {
+        match word & HAS_NOTE {
+            0 => Some(&[]),
+            _ => bytes.get(..2 + usize::from(*bytes.get(1)?)),
+        }
+    }
+
+    /// A word's other 20 bits, of which the low 16 are the length, and its hash.
+    #[inline(always)]
+    pub fn split(word: u32) -> (u32, u32) {
+        (word & ((1 << HASH_AT) - 1) | word >> 31 << HASH_AT, (word & !HAS_NOTE) >> HASH_AT)
+    }
+
+    #[inline(always)]
+    pub fn join(others: u32, hash: u32) -> u32 {
+        others & ((1 << HASH_AT) - 1) | hash << HASH_AT | others >> HASH_AT << 31
+    }
+
     /// Unless its note has it.
     #[inline(always)]
     pub fn ip_len(self) -> u16 {
@@ -214,16 +234,29 @@ impl Gauges {
     /// Takes so many from the front, for the arrivals from this one on.
     #[inline]
     pub fn read(&mut self, first: usize, count: usize, unread: &mut &[u8]) {
+        self.read_by(first, count, || {
+            let (word, note) = Gauge::take(unread).split_first_chunk()?;
+            Some((u32::from_le_bytes(*word), note))
+        });
+    }
+
+    /// The same from their words and notes.
+    #[inline(always)]
+    pub fn read_by<'a>(
+        &mut self,
+        first: usize,
+        count: usize,
+        mut next: impl FnMut() -> Option<(u32, &'a [u8])>,
+    ) {
         self.each.resize(first, Gauge::default());
-        let notes = &mut self.notes;
-        self.each.extend((0..count).map(|_| {
-            let (word, note) = Gauge::take(unread).split_first_chunk().unwrap_or((&[0; 4], &[]));
-            let note_at = notes.len() as u32;
+        self.each.resize(first + count, Gauge::default());
+        for gauge in &mut self.each[first..] {
+            let Some((word, note)) = next() else { return };
+            *gauge = Gauge { word, note_at: self.notes.len() as u32 };
             if !note.is_empty() {
-                notes.extend_from_slice(note);
+                self.notes.extend_from_slice(note);
             }
-            Gauge { word: u32::from_le_bytes(*word), note_at }
-        }));
+        }
     }
 
     /// Takes those of another burst's arrivals, for the arrivals from this one on.

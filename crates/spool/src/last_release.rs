@@ -68,7 +68,11 @@ pub fn outline(outline: &Outline) -> Result<v3::Outline, String> {
 }
 
 pub fn chunk_for_0_7(chunk: &Chunk) -> Result<v8::Chunk, String> {
-    by_name(chunk).map_err(|error| error.to_string())
+    let mut chunk = chunk.clone();
+    (chunk.batch.slices, chunk.slices) =
+        seine_batch::with_plain_gauges(&chunk.batch.slices, &chunk.slices)
+            .map_err(|error| error.to_string())?;
+    by_name(&chunk).map_err(|error| error.to_string())
 }
 
 pub fn chunk_for_0_6(chunk: &Chunk) -> Result<v7::Chunk, String> {
