@@ -6,23 +6,22 @@
 //! ```
 
 use bytes::Bytes;
-use seine_model::{Gauge, Gauges, prefetch, prefetch_to_write, put_varint, take_varint};
+use seine_model::{Gauge, Gauges, prefetch, put_varint, take_varint};
 
 use crate::draft::Draft;
 use crate::format::kind;
 use crate::packing::{Packer, Unpacker};
+use crate::rooms::Rooms;
 use crate::spill::Spill;
+use crate::writer::Writer;
 use crate::{Cursor, Record, SliceError};
 
 /// In the place of a version. 0.7.0 knows only the first.
 const PLAIN: u8 = 0x80;
 const PACKED: u8 = 0x81;
-/// A shard's buffer is kept for the next batch unless a burst made it larger than this.
-const KEPT_BUFFER_BYTES: usize = 1 << 18;
 
 /// Those of the batch that is being written.
 pub(crate) struct Gauging {
-    by_shard: Vec<Vec<u8>>,
     packer: Packer,
     /// They take no more in the batch.
     pub bytes: usize,
@@ -31,48 +30,50 @@ pub(crate) struct Gauging {
 }
 
 impl Gauging {
-    pub fn new(shards: usize, began_late: bool) -> Box<Self> {
-        let by_shard = vec![Vec::new(); shards];
-        Box::new(Self { by_shard, packer: Packer::default(), bytes: 0, began_late })
+    pub fn new(began_late: bool) -> Box<Self> {
+        Box::new(Self { packer: Packer::default(), bytes: 0, began_late })
     }
 
     /// Starts loading the places of their gauges.
     #[inline(always)]
-    pub fn prefetch(&self, drafts: &[Draft]) {
-        for gauges in drafts.iter().filter_map(|it| self.by_shard.get(usize::from(it.head.shard))) {
-            prefetch_to_write(gauges.as_ptr_range().end);
+    pub fn prefetch(drafts: &[Draft], by_shard: &[Writer], rooms: &Rooms) {
+        for writer in drafts.iter().filter_map(|it| by_shard.get(usize::from(it.head.shard))) {
+            rooms.prefetch(&writer.gauges, Gauge::LEAST_BYTES);
         }
     }
 
     /// All of a shard's packets must come in their order.
     #[inline(always)]
-    pub fn put(&mut self, drafts: &[Draft], spill: &Spill) {
-        let (by_shard, mut bytes) = (&mut self.by_shard[..], self.bytes);
+    pub fn put(
+        &mut self,
+        (drafts, spill): (&[Draft], &Spill),
+        by_shard: &mut [Writer],
+        rooms: &mut Rooms,
+    ) {
+        let mut bytes = self.bytes;
         for draft in drafts.iter().filter(|it| it.head.kind != kind::NO_PACKET) {
-            let gauges = &mut by_shard[usize::from(draft.head.shard)];
+            let gauges = &mut by_shard[usize::from(draft.head.shard)].gauges;
             match draft.gauge_bytes {
-                0 => gauges.extend_from_slice(&draft.gauge.to_le_bytes()),
-                _ => gauges.extend_from_slice(draft.spilled_gauge(spill)),
+                0 => rooms.append(gauges, &draft.gauge.to_le_bytes()),
+                _ => rooms.append(gauges, draft.spilled_gauge(spill)),
             }
             bytes += Gauge::LEAST_BYTES.max(draft.gauge_bytes.into());
         }
         self.bytes = bytes;
     }
 
-    /// Moves a shard's gauges to where its slice is about to follow.
-    pub fn put_before(&mut self, (shard, slice): (usize, &[u8]), data: &mut Vec<u8>) {
-        let gauges = &mut self.by_shard[shard];
-        if !gauges.is_empty() {
-            if self.began_late {
-                let unknown = vec![0; lacking(slice, gauges) * Gauge::LEAST_BYTES];
-                gauges.splice(..0, unknown);
-            }
-            match self.packer.pack(gauges) {
-                packed if bytes_of(&packed) < gauges.len() => put_all(PACKED, &packed, data),
-                _ => put_all(PLAIN, &[gauges], data),
-            }
-            gauges.clear();
-            gauges.shrink_to(KEPT_BUFFER_BYTES);
+    /// Writes a slice's gauges where that is about to follow.
+    pub fn put_before(&mut self, slice: &[u8], gauges: &[u8], data: &mut Vec<u8>) {
+        if gauges.is_empty() {
+            return;
+        }
+        let all = self
+            .began_late
+            .then(|| [&vec![0; lacking(slice, gauges) * Gauge::LEAST_BYTES], gauges].concat());
+        let gauges = all.as_deref().unwrap_or(gauges);
+        match self.packer.pack(gauges) {
+            packed if bytes_of(&packed) < gauges.len() => put_all(PACKED, &packed, data),
+            _ => put_all(PLAIN, &[gauges], data),
         }
     }
 

@@ -14,6 +14,7 @@ mod format;
 mod gauges;
 mod last_release;
 mod packing;
+mod rooms;
 mod series;
 mod sharder;
 mod slices;

@@ -9,6 +9,7 @@ use crate::Batch;
 use crate::draft::Draft;
 use crate::format::{NARROW_TUPLE_BYTES, WIDE_TUPLE_BYTES, kind};
 use crate::gauges::Gauging;
+use crate::rooms::Rooms;
 use crate::spill::Spill;
 use crate::writer::{ShortStamp, Writer};
 use crate::written::{NARROW_TUPLES, Tuples, WIDE_TUPLES, Written};
@@ -18,6 +19,7 @@ const FORGET_AFTER_BYTES: usize = 1 << 30;
 
 pub(crate) struct Slices {
     by_shard: Vec<Writer>,
+    rooms: Rooms,
     tuples: Tuples,
     /// Those of the batches whose tuples the tables can hold.
     earlier_bytes: usize,
@@ -42,6 +44,7 @@ impl Slices {
             Box::new(Stamps { shards: [0; _], ticks: [0; _], ties: [0; _], short: [0; _] });
         Self {
             by_shard: vec![Writer::default(); shards],
+            rooms: Rooms::new(),
             tuples: Tuples::new(),
             earlier_bytes: 0,
             last_shard: 0,
@@ -53,7 +56,7 @@ impl Slices {
 
     /// They may begin in the middle of a batch, but end only with one.
     pub fn keep_gauges(&mut self, keeps: bool) {
-        let new = || Gauging::new(self.by_shard.len(), self.bytes > 0);
+        let new = || Gauging::new(self.bytes > 0);
         self.gauging = keeps.then(|| self.gauging.take().unwrap_or_else(new));
     }
 
@@ -90,12 +93,12 @@ impl Slices {
                 let mut bursts = drafts.chunks(BURST).peekable();
                 while let Some(burst) = bursts.next() {
                     self.prefetch(bursts.peek().copied().unwrap_or_default());
-                    if let Some(gauging) = &self.gauging {
-                        gauging.prefetch(burst);
+                    if self.gauging.is_some() {
+                        Gauging::prefetch(burst, &self.by_shard, &self.rooms);
                     }
                     self.put_burst(burst, spill.padded(), later);
                     if let Some(gauging) = &mut self.gauging {
-                        gauging.put(burst, spill);
+                        gauging.put((burst, spill), &mut self.by_shard, &mut self.rooms);
                     }
                 }
             },
@@ -105,7 +108,7 @@ impl Slices {
     #[inline(always)]
     fn put_burst(&mut self, drafts: &[Draft], spill: &[u8], later: &[Frame]) {
         let (by_shard, nowhere) = (&mut self.by_shard[..], Written::unused());
-        let tuples = &*self.tuples;
+        let (tuples, rooms) = (&*self.tuples, &mut self.rooms);
         let each = || places(drafts.len()).zip(drafts);
         let Stamps { shards, ticks, ties, short } = &mut *self.stamps;
         let mut shard = self.last_shard;
@@ -113,7 +116,7 @@ impl Slices {
             // Any shard can count a frame without a packet. The last one used has a slice open already.
             shard = select(draft.head.kind == kind::NO_PACKET, shard, draft.head.shard);
             let writer = &mut by_shard[usize::from(shard)];
-            writer.prefetch();
+            writer.prefetch(rooms);
             (shards[place], ticks[place], ties[place]) =
                 (shard, writer.pass(draft.time), draft.tie.into());
         }
@@ -143,11 +146,11 @@ impl Slices {
             let (writer, stamp) =
                 (&mut by_shard[usize::from(shards[place])], ShortStamp(short[place]));
             if stamp.0 == 0 {
-                bytes += writer.put_stamp(draft.stamp(), ticks[place]);
+                bytes += writer.put_stamp(rooms, draft.stamp(), ticks[place]);
             }
             bytes += match draft.head.kind {
-                kind::NO_PACKET => writer.put_empty(stamp),
-                _ => writer.put((stamp, draft), written[place], spill),
+                kind::NO_PACKET => writer.put_empty(rooms, stamp),
+                _ => writer.put(rooms, (stamp, draft), written[place], spill),
             };
         }
         self.bytes = bytes;
@@ -155,17 +158,15 @@ impl Slices {
 
     /// Adds its slices to a batch, and starts the next.
     pub fn finish(&mut self, batch: &mut Batch) {
-        for (shard, writer) in self.by_shard.iter_mut().enumerate() {
-            if !writer.slice().is_empty() {
-                let start = batch.data.len();
-                if let Some(gauging) = &mut self.gauging {
-                    gauging.put_before((shard, writer.slice()), &mut batch.data);
-                }
-                batch.data.extend_from_slice(writer.slice());
-                batch.slices.push((shard as u16, (batch.data.len() - start) as u32));
-                writer.clear();
+        for (shard, writer) in self.by_shard.iter().enumerate().filter(|(_, it)| it.slice.len > 0) {
+            let (start, slice) = (batch.data.len(), self.rooms.filled(&writer.slice));
+            if let Some(gauging) = &mut self.gauging {
+                gauging.put_before(slice, self.rooms.filled(&writer.gauges), &mut batch.data);
             }
+            batch.data.extend_from_slice(slice);
+            batch.slices.push((shard as u16, (batch.data.len() - start) as u32));
         }
+        self.rooms.clear(self.by_shard.iter_mut().flat_map(Writer::end));
         self.gauging.iter_mut().for_each(|it| it.begin_batch());
         self.earlier_bytes += std::mem::take(&mut self.bytes);
         if self.earlier_bytes > FORGET_AFTER_BYTES {

@@ -160,15 +160,13 @@ fn advise(at: usize, bytes: usize, size_of_pages: libc::c_int) {
     unsafe { libc::madvise(with_exposed_provenance_mut(at), bytes, size_of_pages) };
 }
 
-/// Each packet goes to one of hundreds of slices, and would wait for the address of a small page. But each of many
-/// threads has a small and sparse heap: with huge pages, an ingest of 500 sources took four times the memory.
-pub fn fit_ingress(sources: usize) {
+/// Each of many threads has a small heap, which is as sparse. With huge pages, an ingest of 500
+/// sources took four times the memory.
+pub fn expect_threads(count: usize) {
     const MANY: usize = 32;
-    if sources >= MANY {
-        return forgo_huge_pages();
+    if count >= MANY {
+        forgo_huge_pages();
     }
-    take_huge_pages_after(8 << 20);
-    allocator::keep_recent_blocks();
 }
 
 fn forgo_huge_pages() {

@@ -151,7 +151,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(sources.into_iter().map(|source| source.name).collect())
     })?;
     succession::inherit(&mut inputs)?;
-    crate::heap::fit_ingress(inputs.len());
+    crate::heap::expect_threads(inputs.len());
     let sources = sources(&inputs, args.allow_jumps)?;
     let mut signals = Signals::default();
     if !sources.interfaces.is_empty() {
