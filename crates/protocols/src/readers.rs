@@ -49,20 +49,24 @@ impl Claims {
     }
 }
 
-/// A bit for each port, so that it stays in the processor's nearest cache.
+/// A bit for each port, so that it stays in the processor's nearest cache. Its last word stands for all higher ones.
 #[derive(Debug)]
-struct PortSet(Box<[u64; 1024]>);
+struct PortSet(Box<[u64]>);
 
 impl PortSet {
     fn new(ports: impl Iterator<Item = u16>) -> Self {
-        let mut words = Box::new([0; 1024]);
-        ports.for_each(|port| words[usize::from(port / 64)] |= 1 << (port % 64));
-        Self(words)
+        let mut words = vec![0];
+        for port in ports {
+            words.resize(words.len().max(usize::from(port / 64) + 2), 0);
+            words[usize::from(port / 64)] |= 1 << (port % 64);
+        }
+        Self(words.into())
     }
 
     #[inline]
     fn has(&self, port: u16) -> bool {
-        self.0[usize::from(port / 64)] >> (port % 64) & 1 != 0
+        let word = self.0.get(usize::from(port / 64).min(self.0.len().wrapping_sub(1)));
+        word.is_some_and(|word| word >> (port % 64) & 1 != 0)
     }
 }
 
