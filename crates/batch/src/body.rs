@@ -106,7 +106,8 @@ fn put_piece(spill: &mut Spill, payload: &[u8], (end, piece): (u32, &Range<u32>)
         len if len >= 2 * MAX_PERIOD_BYTES => period(bytes),
         _ => None,
     };
-    spill.write(
+    let (padded, len) = (&payload[piece.start as usize..], period.unwrap_or(bytes.len()));
+    spill.copy_after(
         #[inline(always)]
         |pen| {
             pen.put_varint(piece.start - end);
@@ -114,10 +115,11 @@ fn put_piece(spill: &mut Spill, payload: &[u8], (end, piece): (u32, &Range<u32>)
                 pen.put([0]);
                 pen.put_varint(bytes.len() as u32);
             }
-            pen.put_varint(period.unwrap_or(bytes.len()) as u32);
+            pen.put_varint(len as u32);
         },
+        padded,
+        len,
     );
-    spill.copy(&payload[piece.start as usize..], period.unwrap_or(bytes.len()));
 }
 
 /// Floods are often filled with one byte, or one word.

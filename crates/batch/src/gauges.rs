@@ -8,12 +8,7 @@
 use bytes::Bytes;
 use seine_model::{Gauge, Gauges, prefetch, put_varint, take_varint};
 
-use crate::draft::Draft;
-use crate::format::kind;
 use crate::packing::{Packer, Unpacker};
-use crate::rooms::Rooms;
-use crate::spill::Spill;
-use crate::writer::Writer;
 use crate::{Cursor, Record, SliceError};
 
 /// In the place of a version. 0.7.0 knows only the first.
@@ -23,43 +18,13 @@ const PACKED: u8 = 0x81;
 /// Those of the batch that is being written.
 pub(crate) struct Gauging {
     packer: Packer,
-    /// They take no more in the batch.
-    pub bytes: usize,
     /// The batch had packets before the first was gauged.
     began_late: bool,
 }
 
 impl Gauging {
     pub fn new(began_late: bool) -> Box<Self> {
-        Box::new(Self { packer: Packer::default(), bytes: 0, began_late })
-    }
-
-    /// Starts loading the places of their gauges.
-    #[inline(always)]
-    pub fn prefetch(drafts: &[Draft], by_shard: &[Writer], rooms: &Rooms) {
-        for writer in drafts.iter().filter_map(|it| by_shard.get(usize::from(it.head.shard))) {
-            rooms.prefetch(&writer.gauges, Gauge::LEAST_BYTES);
-        }
-    }
-
-    /// All of a shard's packets must come in their order.
-    #[inline(always)]
-    pub fn put(
-        &mut self,
-        (drafts, spill): (&[Draft], &Spill),
-        by_shard: &mut [Writer],
-        rooms: &mut Rooms,
-    ) {
-        let mut bytes = self.bytes;
-        for draft in drafts.iter().filter(|it| it.head.kind != kind::NO_PACKET) {
-            let gauges = &mut by_shard[usize::from(draft.head.shard)].gauges;
-            match draft.gauge_bytes {
-                0 => rooms.append(gauges, &draft.gauge.to_le_bytes()),
-                _ => rooms.append(gauges, draft.spilled_gauge(spill)),
-            }
-            bytes += Gauge::LEAST_BYTES.max(draft.gauge_bytes.into());
-        }
-        self.bytes = bytes;
+        Box::new(Self { packer: Packer::default(), began_late })
     }
 
     /// Writes a slice's gauges where that is about to follow.
@@ -78,7 +43,7 @@ impl Gauging {
     }
 
     pub fn begin_batch(&mut self) {
-        (self.bytes, self.began_late) = (0, false);
+        self.began_late = false;
     }
 }
 

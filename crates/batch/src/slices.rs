@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable as select;
 
 use seine_decode::Frame;
-use seine_model::{BURST, Column, Places, places, prefetch, with_wide_vectors};
+use seine_model::{BURST, Column, Gauge, Places, places, prefetch, with_wide_vectors};
 
 use crate::Batch;
 use crate::draft::Draft;
@@ -61,7 +61,7 @@ impl Slices {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes + self.gauging.as_ref().map_or(0, |it| it.bytes)
+        self.bytes
     }
 
     pub fn forget_last_shard(&mut self) {
@@ -93,12 +93,9 @@ impl Slices {
                 let mut bursts = drafts.chunks(BURST).peekable();
                 while let Some(burst) = bursts.next() {
                     self.prefetch(bursts.peek().copied().unwrap_or_default());
-                    if self.gauging.is_some() {
-                        Gauging::prefetch(burst, &self.by_shard, &self.rooms);
-                    }
-                    self.put_burst(burst, spill.padded(), later);
-                    if let Some(gauging) = &mut self.gauging {
-                        gauging.put((burst, spill), &mut self.by_shard, &mut self.rooms);
+                    match self.gauging {
+                        Some(_) => self.put_burst::<true>(burst, spill, later),
+                        None => self.put_burst::<false>(burst, spill, later),
                     }
                 }
             },
@@ -106,7 +103,8 @@ impl Slices {
     }
 
     #[inline(always)]
-    fn put_burst(&mut self, drafts: &[Draft], spill: &[u8], later: &[Frame]) {
+    fn put_burst<const GAUGES: bool>(&mut self, drafts: &[Draft], whole: &Spill, later: &[Frame]) {
+        let spill = whole.padded();
         let (by_shard, nowhere) = (&mut self.by_shard[..], Written::unused());
         let (tuples, rooms) = (&*self.tuples, &mut self.rooms);
         let each = || places(drafts.len()).zip(drafts);
@@ -117,6 +115,9 @@ impl Slices {
             shard = select(draft.head.kind == kind::NO_PACKET, shard, draft.head.shard);
             let writer = &mut by_shard[usize::from(shard)];
             writer.prefetch(rooms);
+            if GAUGES {
+                rooms.prefetch(&writer.gauges, Gauge::LEAST_BYTES);
+            }
             (shards[place], ticks[place], ties[place]) =
                 (shard, writer.pass(draft.time), draft.tie.into());
         }
@@ -147,6 +148,9 @@ impl Slices {
                 (&mut by_shard[usize::from(shards[place])], ShortStamp(short[place]));
             if stamp.0 == 0 {
                 bytes += writer.put_stamp(rooms, draft.stamp(), ticks[place]);
+            }
+            if GAUGES && draft.head.kind != kind::NO_PACKET {
+                bytes += writer.put_gauge(rooms, draft, whole);
             }
             bytes += match draft.head.kind {
                 kind::NO_PACKET => writer.put_empty(rooms, stamp),

@@ -75,9 +75,24 @@ impl Spill {
     /// Adds the first so many of these bytes. It is fastest if more follow.
     #[inline(always)]
     pub fn copy(&mut self, padded: &[u8], bytes: usize) {
-        match padded.first_chunk::<SHORT_BYTES>().filter(|_| bytes <= SHORT_BYTES) {
-            Some(short) => self.write(|pen| pen.put_first(*short, bytes as u8)),
-            None => self.extend(&padded[..bytes]),
+        self.copy_after(|_| {}, padded, bytes);
+    }
+
+    /// The same after a few fields.
+    #[inline(always)]
+    pub fn copy_after(&mut self, write: impl FnOnce(&mut Pen), padded: &[u8], bytes: usize) {
+        let short = padded.first_chunk::<SHORT_BYTES>().filter(|_| bytes <= SHORT_BYTES);
+        self.write(
+            #[inline(always)]
+            |pen| {
+                write(pen);
+                if let Some(short) = short {
+                    pen.put_first(*short, bytes as u8);
+                }
+            },
+        );
+        if short.is_none() {
+            self.extend(&padded[..bytes]);
         }
     }
 

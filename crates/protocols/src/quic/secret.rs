@@ -60,11 +60,13 @@ impl Secret {
         wanted: [(&[u8], usize); N],
     ) -> [Digest; N] {
         const TLS: &[u8] = b"tls13 ";
-        self.sign(wanted.map(|(label, bytes)| {
+        let mut messages = [Message::of(&[]); N];
+        for (message, (label, bytes)) in messages.iter_mut().zip(wanted) {
             let lengths = [0, bytes as u8, (TLS.len() + prefix.len() + label.len()) as u8];
             // No context, and the number of the output's only block.
-            Message::of(&[&lengths, TLS, prefix, label, &[0, 1]])
-        }))
+            *message = Message::of(&[&lengths, TLS, prefix, label, &[0, 1]]);
+        }
+        self.sign(messages)
     }
 
     /// The processor works on several at once.
@@ -83,6 +85,7 @@ impl Secret {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Message {
     block: [u8; BLOCK_BYTES],
     len: usize,
