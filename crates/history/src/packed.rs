@@ -145,6 +145,7 @@ pub struct Mark<'a> {
 impl<'a> Mark<'a> {
     #[inline(always)]
     pub fn prefetch(self) {
+        prefetch(self.tap.as_ptr());
         prefetch(self.unread.as_ptr());
         prefetch(self.unread.as_ptr().wrapping_add(64));
     }

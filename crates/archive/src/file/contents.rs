@@ -2,7 +2,7 @@
 //! read them twice.
 
 use seine_history::{Mark, Record};
-use seine_model::{Addr, Time, prefetch};
+use seine_model::{Addr, Time};
 
 pub(crate) struct Contents<'a> {
     marks: Vec<Mark<'a>>,
@@ -63,13 +63,14 @@ impl<'a> Contents<'a> {
 
     /// Replaces a block by the records at these places.
     pub(super) fn read(&self, places: &[u32], block: &mut Vec<Record<'a>>) {
-        const AHEAD: usize = 12;
-        let mark = |nth: usize| places.get(nth).map(|&at| &self.marks[at as usize]);
+        const AT_ONCE: usize = 64;
         block.clear();
-        block.extend(places.iter().enumerate().map(|(nth, &at)| {
-            mark(nth + 2 * AHEAD).into_iter().for_each(|it| prefetch(it));
-            mark(nth + AHEAD).into_iter().for_each(|it| it.prefetch());
-            self.marks[at as usize].record()
-        }));
+        let mut marks = Vec::with_capacity(AT_ONCE);
+        // Only in short loops do the waits for the addresses of pages overlap.
+        for places in places.chunks(AT_ONCE) {
+            marks.extend(places.iter().map(|&at| self.marks[at as usize]));
+            marks.iter().for_each(|mark| mark.prefetch());
+            block.extend(marks.drain(..).map(Mark::record));
+        }
     }
 }
