@@ -375,7 +375,7 @@ impl Flow {
 
     #[cold]
     fn set_apart(&mut self) -> Option<Self> {
-        let mut apart = self.has_counts().then(|| Self { armed: 0, ..*self })?;
+        let mut apart = self.has_counts().then_some(Self { armed: 0, ..*self })?;
         apart.set(bit::APART, true);
         self.go_on(Ending::Lasting);
         Some(apart)

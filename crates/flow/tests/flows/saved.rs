@@ -120,8 +120,8 @@ fn a_sample_of_version_8_opens() {
     talk.flags(UP, SYN).flags(DOWN, SYN | ACK).say(UP, "GET /");
     let late = talk.say(UP, "a").trace.pop().unwrap();
     let junk = "b".repeat(600);
-    talk.say(UP, &format!(" HTTP/1.1\r\nX: {junk}\r\nAuthorization: Basic YW5uOng=\r\n\r\n"));
-    talk.say(DOWN, &format!("HTTP/1.1 401 No\r\nX: {junk}\r\nContent-Length: 0\r\n\r\n"));
+    talk.say(UP, format!(" HTTP/1.1\r\nX: {junk}\r\nAuthorization: Basic YW5uOng=\r\n\r\n"));
+    talk.say(DOWN, format!("HTTP/1.1 401 No\r\nX: {junk}\r\nContent-Length: 0\r\n\r\n"));
     let mut late = [late];
     late[0].header.stamp = talk.flags(UP, ACK).trace.pop().unwrap().header.stamp;
 
