@@ -85,7 +85,7 @@ pub fn fit_node(limit_bytes: u64) {
     give_back_near(limit_bytes);
 }
 
-/// Workers and archivers read their heaps at random, and would wait for the addresses of small pages.
+/// A worker node reads its heap at random, and would wait for the addresses of small pages.
 pub fn expect_random_reads(limit_bytes: u64) {
     if limit_bytes >= ROOMY_BYTES {
         take_huge_pages_after(32 << 20);

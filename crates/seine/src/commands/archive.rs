@@ -106,7 +106,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let name = args.name.clone().unwrap_or(address.clone());
     let memory_bytes =
         super::node::memory(args.memory, args.local.as_deref(), Role::Archiver)?.bytes;
-    crate::heap::expect_random_reads(memory_bytes);
     let retention = Retention { keep: keep.as_nanos() as u64, bytes: args.size };
     let archive = Archiving::open(place, retention, memory_bytes)?;
     enter(&args, &name, &address)?;
