@@ -5,7 +5,7 @@ use std::sync::Arc;
 use seine_batch::{Sum, Unpacked};
 use seine_flow::Flows;
 use seine_history::{Backlog, Cause, Gap};
-use seine_model::{Event, EventKind, Stamp, Time, prefetch_whole};
+use seine_model::{Event, EventKind, Limits, Stamp, Time, prefetch_whole};
 use seine_records::Recorder;
 use seine_rules::{Ignored, Local, Program, StateError, Updates};
 use serde::{Deserialize, Serialize};
@@ -355,7 +355,9 @@ impl Shard {
         let try_rules = |program: Arc<Program>, secret, saved: &[u8]| {
             Local::check(program.clone(), saved).map(|()| Local::new(program, secret))
         };
-        Self::load_parts(self.detector.clone(), secret, (&[], rest), try_rules).map(drop)
+        let try_flows =
+            |saved: &[u8], limits: &_| Flows::check(saved, limits).map(|()| Flows::new(secret));
+        Self::load_parts(self.detector.clone(), secret, rest, try_flows, try_rules).map(drop)
     }
 
     pub fn load(
@@ -367,7 +369,8 @@ impl Shard {
         let backlog = take_marked(&mut bytes, BACKLOG, |mut part| Backlog::load(&mut part))?;
         let mut recorder = || take_marked(&mut bytes, RECORDER, |it| Recorder::load(secret, it));
         let (recorder, apart) = (recorder()?, recorder()?);
-        let mut shard = Self::load_parts(detector, secret, (&layers, bytes), Local::load)?;
+        let mut shard = Self::load_parts(detector, secret, bytes, Flows::load, Local::load)?;
+        shard.flows.load_layers(&layers)?;
         shard.backlog = backlog.map(Box::new);
         if let Some((recording, recorder)) = shard.recording.as_mut().zip(recorder) {
             (recording.recorder, recording.apart) = (recorder, apart);
@@ -378,7 +381,8 @@ impl Shard {
     fn load_parts(
         detector: Arc<Detector>,
         secret: u64,
-        (layers, mut bytes): (&[&[u8]], &[u8]),
+        mut bytes: &[u8],
+        load_flows: impl FnOnce(&[u8], &Limits) -> Result<Flows, seine_flow::LoadError>,
         load_rules: impl FnOnce(Arc<Program>, u64, &[u8]) -> Result<Local, StateError>,
     ) -> Result<Self, ShardError> {
         let mut blind = BlindSpots::new(Grouper::key_of(secret));
@@ -390,8 +394,7 @@ impl Shard {
             version => return Err(ShardError::Version(version)),
         }
         let applied = Sum { frames: take_word(&mut bytes)?, checksum: take_word(&mut bytes)? };
-        let mut flows = Flows::load(take_part(&mut bytes)?, &detector.needs().limits)?;
-        flows.load_layers(layers)?;
+        let flows = load_flows(take_part(&mut bytes)?, &detector.needs().limits)?;
         let rules = load_rules(detector.program().clone(), secret, bytes)?;
         let needs = detector.needs();
         let recording = needs.records().then(|| Recording::new(Recorder::new(secret), needs));

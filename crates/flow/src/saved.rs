@@ -121,8 +121,17 @@ impl Flows {
 
     /// Takes exactly what [`Self::save`] appended. `limits` are those under which it was saved.
     pub fn load(saved: &[u8], limits: &Limits) -> Result<Self, LoadError> {
+        Self::read(saved, limits, true)
+    }
+
+    /// Fails if [`Self::load`] would. It drops each flow once it has read it.
+    pub fn check(saved: &[u8], limits: &Limits) -> Result<(), LoadError> {
+        Self::read(saved, limits, false).map(drop)
+    }
+
+    fn read(saved: &[u8], limits: &Limits, keeps: bool) -> Result<Self, LoadError> {
         let (&version, bytes) = saved.split_first().ok_or(LoadError::Damaged)?;
-        let input = &mut Input { version, bytes };
+        let input = &mut Input { version, bytes, keeps };
         let mut flows = match version {
             1..=3 => earlier::load(input, limits)?,
             4..=VERSION => Self::load_tables(input)?,
@@ -148,7 +157,10 @@ impl Flows {
         flows.load_layers(&[input.take(entries * Entry::SAVED_BYTES)?])?;
         if input.version >= 7 {
             let bytes = input.number(4)? as usize * Sightings::SAVED_BYTES;
-            flows.sightings.load(now.saturating_sub(1), input.take(bytes)?.as_chunks().0);
+            let sightings = input.take(bytes)?.as_chunks().0;
+            if input.keeps {
+                flows.sightings.load(now.saturating_sub(1), sightings);
+            }
         }
         for _ in 0..input.value::<usize>()? {
             let (delay, timers): (Time, usize) = input.value()?;
@@ -157,7 +169,9 @@ impl Flows {
                     0 => input.timer::<Wide>(now)?,
                     _ => input.timer::<Narrow>(now)?,
                 };
-                flows.timers.set(delay, timer);
+                if input.keeps {
+                    flows.timers.set(delay, timer);
+                }
             }
         }
         if input.version >= 8 {
@@ -252,11 +266,14 @@ pub(crate) fn load_family<K: Key>(
     input: &mut Input,
 ) -> Result<(), LoadError> {
     let count = input.count::<K>()?;
-    family.reserve(count, reaper);
+    family.reserve(if input.keeps { count } else { 0 }, reaper);
     for _ in 0..count {
         let key = K::load(input.take(K::SAVED_BYTES)?);
         let flow = input.flow(reaper.connections, reaper.now)?;
-        family.add(key.hash(reaper.seed), Record { flow, key }, reaper);
+        match input.keeps {
+            true => _ = family.add(key.hash(reaper.seed), Record { flow, key }, reaper),
+            false => reaper.connections.release(&flow),
+        }
     }
     Ok(())
 }
@@ -267,6 +284,8 @@ fn put(out: &mut Vec<u8>, value: &impl Serialize) {
 
 pub(crate) struct Input<'a> {
     pub version: u8,
+    /// It does not on trial.
+    keeps: bool,
     bytes: &'a [u8],
 }
 

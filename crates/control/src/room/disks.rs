@@ -263,8 +263,7 @@ impl Disks {
         let spared =
             holders.filter(|it| has_room(it) && !self.down.contains(it) && !self.stays_low);
         let spared = spared.filter_map(room).filter(|it| *it >= of_majority / SPARED_WITHIN);
-        Some(spared.fold(of_majority, u64::min))
-            .filter(|it| *it < self.next_checkpoint_bytes)
+        Some(spared.fold(of_majority, u64::min)).filter(|it| *it < self.next_checkpoint_bytes)
     }
 
     /// A write that fails stops its group, which could otherwise still serve readers.

@@ -215,7 +215,9 @@ pub fn saved(flows: &Flows) -> Vec<u8> {
 }
 
 pub fn load(bytes: &[u8]) -> Result<Flows, seine_flow::LoadError> {
-    Flows::load(bytes, &Default::default())
+    let loaded = Flows::load(bytes, &Default::default());
+    assert_eq!(Flows::check(bytes, &Default::default()).is_ok(), loaded.is_ok());
+    loaded
 }
 
 pub fn reloaded(flows: &Flows) -> Flows {
