@@ -126,10 +126,13 @@ impl Feed {
         calls: &mut Calls<WorkerTag>,
     ) {
         let tag_of = |journal| WorkerTag::Run(scout, RunCall::Pull { journal });
-        let bytes = view.map.shape.tuning.pull_bytes.saturating_mul(crew.threads.max(1).into());
-        let until =
-            self.until(base, &view.clock, if scout.is_none() { crew.ahead_bytes } else { 0 });
-        let at_hand = if until > view.clock.horizon { u64::MAX } else { bytes };
+        let ahead_bytes = if scout.is_none() { crew.ahead_bytes } else { 0 };
+        let until = self.until(base, &view.clock, ahead_bytes);
+        let least = view.map.shape.tuning.pull_bytes;
+        let usual = least.saturating_mul(crew.threads.max(1).into());
+        // Nobody waits for what is fetched ahead, and the scout's slices must not queue behind it.
+        let (bytes, at_hand) =
+            if until > view.clock.horizon { (least, u64::MAX) } else { (usual, usual) };
         let layout = view.map.journals();
         let has_ended = |number: &u16, _: &mut Trips| !layout.has(*number);
         for (journal, _) in self.trips.extract_if(.., has_ended) {
