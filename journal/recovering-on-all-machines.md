@@ -47,6 +47,21 @@ At 0.74 Mpps with links of 60 MB/s, a tap was cut off for 30 s and a worker node
 
 Both repairs used all five cores, so the model cannot show what the idle links gain. The horizon began to move 3 s after the return, and the lost shards' oldest checkpoints were 40 to 50 s old.
 
+## On ten machines
+The slice ran again with these changes, and with others to admission and ingress, so no figure is one change's own. Each build ran once.
+
+| Slowest alert | a2156509 | With the changes | What it waited for |
+|---|---|---|---|
+| The opening | 5.7 s | 2.4 s | The worker nodes, which were up to 2 s behind the taps |
+| The pool doubles | 0.76 s | 0.74 s | |
+| The cut, from the tap's return | 13.6 s | **25.1 s** | The tap's journal, which took its spool at twice the traffic's pace. The nodes stood at the horizon, and received 10 to 25 MB/s. |
+| The freeze, which fell into that repair | 19.1 s | 16.8 s | The repair. The freeze itself stopped saves for 7 s. |
+
+No node passed for slow. Of the freeze's 7 s, suspicion took 1.5. Loading took 3, in which the one vault's leader sent 258 MB/s on 1.2 cores, and the replay 3. The heirs received 72 MB/s on 1.3 cores.
+**So both now wait for the keepers.** In the repair those sent 650 MB/s together, against 230 in the cut. We take the rise for checkpoints, which tight disks had hastened.
+
+At full size the nodes' links were full from the scout's start on, and [two sound nodes were dropped](bugs/full-links-passed-for-dead-nodes.md) as the repair began. So what is fetched ahead now comes in pulls of one worker's size.
+
 ## Not built
 | Option | Why not |
 |---|---|
@@ -54,6 +69,8 @@ Both repairs used all five cores, so the model cannot show what the idle links g
 | Resting the scout in a repair | It saves an eighth of the repair's work, by making alerts 5 s late that now come on time as provisional ones. |
 | Keeping the scout's own slices for the exact run | It would save the second pull. But the two runs' shards arrive at different times, so each would need the other's record of what it holds. |
 | Several pulls in flight to one journal | With three journals and a vault, the link was already full. |
+| A bound on all pulls of a node together | With 64 sources and 8 threads they can ask for 512 MB, which is over 3 s of such a link, and control's news waits behind that. A bound needs a run at full size. |
+| Leaving out of a band's replay what its cells' images hold | The slice's partitions had 500 MB of log in all, so it would save about a twentieth of a loss's bytes. |
 | Checkpoints by packet time in a repair | A loss 18 s after a cut of 30 s finds them twice as old as usual. To renew them would add a lap and a half of writes to the repair, on the links that bind it. |
 | A shorter wait before the horizon follows a tap that has returned | Those 2 s keep the frames of a tap that has started behind the same cut. |
 | Threads for the work between rounds | A profile of a replay had 15% outside the workers' and runners' threads, with the sockets and rounds that were not shared. |

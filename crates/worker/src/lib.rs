@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use seine_model::Time;
 
 // The lower layers, as `crate::message` and so on.
 #[cfg(feature = "planted-bugs")]
@@ -52,10 +53,11 @@ use crate::message::checkpoint::{Pieces, Refused};
 use crate::message::map::{Address, GroupId, ShardId, View, in_force};
 use crate::message::memory::MemoryLimit;
 use crate::message::scout::ScoutId;
+use crate::message::timers::{GONE_AFTER, SECOND_POLL_ANSWERED};
 use crate::message::tuning::ms;
 use crate::message::watch::{Assignment, Heartbeat, Watcher};
 use crate::message::wire::{self, Port, WireError};
-use crate::timers::REST_FOR;
+use crate::timers::{FREE_LEAD, REST_FOR};
 
 pub struct WorkerOptions {
     pub name: String,
@@ -101,6 +103,8 @@ pub struct WorkerNode {
     draining: bool,
     fault: Fault,
     resting_until: Duration,
+    /// When the open watch was sent, and when control was last spoken to.
+    spoke_at: (Duration, Duration),
     resident_bytes: fn() -> u64,
     runners: Option<RunnersLink>,
 }
@@ -127,6 +131,7 @@ impl WorkerNode {
             draining: false,
             fault: Fault::default(),
             resting_until: Duration::ZERO,
+            spoke_at: Default::default(),
             resident_bytes: || 0,
             runners: None,
         }
@@ -390,6 +395,7 @@ impl WorkerNode {
             self.crew.meter.watchdog.remember(beat.clone(), view.map.clone());
         }
         let beat = Heartbeat { load, ..beat };
+        self.spoke_at = (now.uptime, now.uptime);
         self.calls.cancel(|tag| *tag == WorkerTag::Watch);
         self.control.watch(Watcher::Worker(beat), &mut self.calls, WorkerTag::Watch);
     }
@@ -402,6 +408,21 @@ impl WorkerNode {
         };
         let patience = ms(view.map.shape.tuning.suspect_worker_after_ms);
         if turn >= patience / 3 || self.calls.seeks_leader(GroupId::Control, patience, now) {
+            self.crew.meter.watchdog.repeat_beat(out);
+        }
+    }
+
+    /// Control's answer can wait behind seconds of slices, and only that renews the watch.
+    fn speak_through_backlog(&mut self, now: Now, out: &mut dyn Outbox) {
+        let (Some(view), (watched_at, spoke_at)) = (&self.control.view, self.spoke_at) else {
+            return;
+        };
+        if now.uptime - spoke_at < SECOND_POLL_ANSWERED || now.uptime - watched_at >= GONE_AFTER {
+            return;
+        }
+        let is_behind = |time: Time| view.clock.horizon.saturating_sub(time) > FREE_LEAD;
+        if view.clock.scout.is_some() || self.exact.time().is_some_and(is_behind) {
+            self.spoke_at.1 = now.uptime;
             self.crew.meter.watchdog.repeat_beat(out);
         }
     }
@@ -463,6 +484,7 @@ impl Actor for WorkerNode {
         }
         self.report_to_control(now);
         self.speak_through_election(now, out);
+        self.speak_through_backlog(now, out);
         let ran = self.work(now, out).unwrap_or_else(|rejection| {
             self.start_over(now, rejection);
             false

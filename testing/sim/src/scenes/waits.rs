@@ -10,6 +10,7 @@ use super::wires::{
     QUIET, each, filler, honest_clients, honest_halves, scan, scan_with_forged_acks, scanners,
 };
 use super::{EAST, Scene, WEST, has_problem, source, stage};
+use crate::world::{LinkFault, Side};
 
 fn leave_after_13_s(charter: &mut Charter) {
     charter.shape.tuning.leave_source_after_ms = Some(13_000);
@@ -360,4 +361,24 @@ fn a_repair_need_not_fetch_the_frames_of_the_taps_that_stayed() {
         assert!(in_the_repair < in_the_wait / 2, "{in_the_repair} bytes after {in_the_wait}");
         scene.assert_is_whole();
     });
+}
+
+/// Slices fill its link, so control's answers are as late as they are.
+#[test]
+fn a_node_that_hears_nothing_for_seconds_keeps_its_shards_only_amid_a_backlog() {
+    for is_tap_away in [true, false] {
+        stage(3, 2, [1, 2].map(|net| scanners(net, 0.5, 0.0..30.0))).play(|scene| {
+            let [_, west] = [EAST, WEST].map(|tap| scene.writer(tap));
+            scene.at(5.0);
+            if is_tap_away {
+                scene.cut_off(west, 20.0);
+            }
+            scene.at(18.0);
+            let (node, until) = (Side::from_iter([scene.worker_nodes()[0]]), scene.after(3.0));
+            scene.run.site.world.links.add_fault(node.others(), node, LinkFault::Stall, until);
+            let is_dropped = scene.shows(5.0, |status| status.worker_nodes.len() < 2);
+            assert_eq!(is_dropped, !is_tap_away);
+            scene.assert_is_whole();
+        });
+    }
 }
