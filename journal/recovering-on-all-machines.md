@@ -34,7 +34,7 @@ The slice writes 80 MB/s of journal, and its checkpoints are 15 s old on average
 | A node with a machine of its own shares long rounds among all its cores, while a source is paced. | Five workers then have 15 threads for the opening. One machine cannot time it. | The pool's size no longer bounds a machine's processor time. The node's own `--workers` does. |
 | No node is found slow while time stands. | Unit test. Not timed. | A machine that turns slow in a wait delays provisional alerts until the repair. |
 | Bands that take a third of a machine excuse it. | Unit test. Not timed. | A machine that is truly slow in a flood is relieved only by its bands' weight, until the flood is over. |
-| The exact run fetches what its scout has passed. | In the simulator the repair reads a quarter of what the wait did. | A sixteenth of a node's memory, and twice the pulls in a wait, when links are idle. |
+| The exact run fetches what its scout has passed. | In the simulator the journal read 0.25 MB from its disk in the repair, against 1.16 MB, and 0.98 MB in the wait, against 0.28. | A sixteenth of a node's memory, and twice the pulls in a wait, when links are idle. |
 
 ## All together, in the model
 At 0.74 Mpps with links of 60 MB/s, a tap was cut off for 30 s and a worker node frozen 18 s later. Each build ran once, on a machine with a load of over 100.
