@@ -84,6 +84,32 @@ pub struct Assembler {
     labels: Vec<Option<usize>>,
     /// Each with its end.
     jumps: Vec<(usize, Label)>,
+    calls: Vec<(usize, usize)>,
+}
+
+/// It runs at any address. Each call goes by way of a jump at its end, which reaches any function.
+pub struct Code {
+    pub bytes: Vec<u8>,
+    /// The end of each, and the address of its function.
+    calls: Vec<(usize, usize)>,
+}
+
+impl Code {
+    /// Copies it to where it will run. Calls then go straight to the functions that are near enough.
+    pub fn place(&self, place: &mut [u8]) {
+        place.copy_from_slice(&self.bytes);
+        for &(end, function) in &self.calls {
+            let from = place.as_ptr().addr() + end;
+            if let Ok(distance) = i32::try_from(function.wrapping_sub(from) as isize) {
+                aim(&mut place[..end], distance);
+            }
+        }
+    }
+}
+
+/// Sets the distance of the jump or call that ends these bytes.
+fn aim(bytes: &mut [u8], distance: i32) {
+    bytes.last_chunk_mut().into_iter().for_each(|last| *last = distance.to_le_bytes());
 }
 
 const WIDE: bool = true;
@@ -95,12 +121,21 @@ impl Assembler {
         self.bytes.len()
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
+    pub fn finish(mut self) -> Code {
+        let mut calls = std::mem::take(&mut self.calls);
+        calls.sort_unstable_by_key(|&(_, function)| function);
+        for of_one in calls.chunk_by(|a, b| a.1 == b.1) {
+            let far_jump = self.label();
+            self.bind(far_jump);
+            self.load_number(RAX, of_one[0].1 as u64);
+            self.emit(NARROW, &[0xff], Reg(4), RAX);
+            self.jumps.extend(of_one.iter().map(|&(end, _)| (end, far_jump)));
+        }
         for (end, Label(label)) in self.jumps {
             let distance = self.labels[label].expect("each label is bound") as i32 - end as i32;
-            self.bytes[end - size_of::<i32>()..end].copy_from_slice(&distance.to_le_bytes());
+            aim(&mut self.bytes[..end], distance);
         }
-        self.bytes
+        Code { bytes: self.bytes, calls }
     }
 
     pub fn label(&mut self) -> Label {
@@ -257,8 +292,8 @@ impl Assembler {
     }
 
     pub fn call(&mut self, function: *const ()) {
-        self.load_number(RAX, function.expose_provenance() as u64);
-        self.emit(NARROW, &[0xff], Reg(2), RAX);
+        self.bytes.extend([0xe8, 0, 0, 0, 0]);
+        self.calls.push((self.bytes.len(), function.expose_provenance()));
     }
 
     pub fn push(&mut self, reg: Reg) {

@@ -41,7 +41,7 @@ pub struct Translator<'a> {
 }
 
 /// Gives the code, and where the functions for its keys and for its body start.
-pub fn translate(plan: &Plan, program: &Program) -> (Vec<u8>, [usize; 2]) {
+pub fn translate(plan: &Plan, program: &Program) -> (Code, [usize; 2]) {
     let mut code = Assembler::default();
     let (exit, ahead, detours) = (code.label(), Vec::new(), Vec::new());
     let mut it = Translator { code, plan, program, sure: 0, maybe: 0, ahead, detours, exit };
