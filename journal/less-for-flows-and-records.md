@@ -28,12 +28,13 @@ So the time goes into waits for memory and for branches, in some hundred places.
 | The connections of due timers are loaded ahead, and so is what a connection holds back. A checkpoint loads 64 connections at a time. SIP and QUIC grow fewer buffers. | Each was a chain of four waits. | Shards on Real: 0.97, 0.98, 0.98, with other changes to rules and readers in the same builds. Checkpoints: 0.86, 0.82, 0.96. |
 | The texts of records lie in one row, addresses are written by hand, and a packet with no note takes a short path. | A name was two blocks, which each stirring packet read twice only to count their bytes. | By `perf`, the general path and its texts fell from about 5.4% of the workers to 3.3%. Shards on Today: 0.97 in one pair, and checkpoints 0.86. |
 | A new flow's first sight takes one search of each table, where it took three. | Its name and its place share a group. | Not timed alone. It is in the last row's 0.97. |
-| Rules that only mask `flags` no longer make ingress ship PSH. | `listed_contact` handles `flow_started`. So with a feed, a segment with PSH and no body had no common class, and took the general path at both ends. | `read_rare` went from 0.9% of the workers to under 0.3%, and the journal from 24.3 bytes a packet to 23.8. |
+| Rules that only mask `flags` no longer make ingress ship PSH. | `listed_contact` handles `flow_started`. So with a feed, a segment with PSH and no body had no common class, and took the general path at both ends. | `read_rare` went from 0.9% of the workers to under 0.3%, and the journal from 24.3 bytes a packet to 23.8. With a feed alone, on `seed=12,rate=100k,seconds=25,today,sealed,cut`, it went from 17.9 to 17.2. |
 | The archiver leaves records packed, sorts marks of them, and writes columns block by block. Chunks with a dictionary have a writer of our own. | A record took 160 bytes unpacked, and a row group 12 MB of cells. The crate counts a reference for each text. | The archiver: 0.85, 0.88, and with the dictionary's table of offsets 0.67, 0.66, 0.91. |
-| It loads those marks and records in short loops. | With a decoding between them, each `prefetch` waited alone for its page's address. That was 8% of the archiver, and a cold tap's name about as much. | Not timed. |
-| A checkpoint's trial builds no tables of flows. | It filled them only to drop them. | Not timed. The tables and their dropping were about a fifth of a checkpoint's cost. |
+| It loads those marks and records in short loops. | With a decoding between them, each `prefetch` waited alone for its page's address. That was 8% of the archiver, and a cold tap's name about as much. | On 3M synthetic records, together with that table of offsets: 0.92, 0.93, 0.90. |
+| A checkpoint's trial builds no tables of flows. | It filled them only to drop them. | Checkpoints on Real: 0.80, 0.84, 0.83. That build also loads no layer on trial. |
 | A worker node's heap is on huge pages from 32 MiB on. | A miss of the TLB costs about 100 ns on this machine. | See below. |
 
+With all of them, and that day's changes to the rules, shards on Real took 0.89, 0.91 and 0.91 of 4c152b40's CPU, and their checkpoints 0.60, 0.61 and 0.60.
 The whole cluster on Today took 0.90, 0.94 and 0.81 of 4c152b40's CPU, and its workers 0.87, 0.94 and 0.77. That build lacked the two rows before the last, and had that day's first changes to ingress and the rules.
 
 ## Huge pages
