@@ -146,7 +146,7 @@ mod tests {
             assert_eq!(unpacked(&packed), gauges);
             // Whatever is cut or changed, it reads on.
             let mut harmed = packed[..rng.usize(1..=packed.len())].to_vec();
-            *harmed.iter_mut().nth(rng.usize(..packed.len())).unwrap_or(&mut 0) = rng.u8(..);
+            *harmed.get_mut(rng.usize(..packed.len())).unwrap_or(&mut 0) = rng.u8(..);
             assert!(unpacked(&harmed).len() <= 2 * harmed.len());
         }
     }
