@@ -32,6 +32,8 @@ Ingress searches 21% of the real frames, and five in six of those are binary.
 | A gauge is written with its record, and a piece with its head. A set of ports ends at its highest. | Today: 0.96 and 0.95, timed together |
 | A spool's record has its room before it is written. | The second copy was 1.4% of a live ingress. Not timed again. |
 
+With all of them the encoder takes about 0.74 and 0.76 on today, and 0.78 and 0.87 on real. Whole processes gain less: on a live tap with 0.14 Mpps of real flows, one run of two development builds side by side took 1,078 and 944 ns. The older one was a little before 4c152b40.
+
 Without its first byte a mark fits more text, and each such place costs about 20 instructions. A forger could fill a segment with true marks before, and those cost more.
 
 ## Measured, and not kept
