@@ -291,10 +291,13 @@ impl Disks {
         self.room_with(MOST_LAYERS as u64 - 1, map, checkpoint_bytes) == Room::Plenty
     }
 
-    /// By how much the journals could grow before the disks are full.
+    /// By how much all journals together could grow before the disks are full.
     pub fn journal_room_bytes(&self, map: &Map, checkpoint_bytes: u64) -> u64 {
         let free = self.least_free_bytes(map).unwrap_or(u64::MAX);
-        free.saturating_sub(reserve_bytes(checkpoint_bytes / map.separate_vaults()))
+        let room = free.saturating_sub(reserve_bytes(checkpoint_bytes / map.separate_vaults()));
+        // They lie on as many sets of disks as the vaults do, if enough of them are in use.
+        let in_use = map.sources.len().min(map.journals().serving.numbers().len());
+        room.saturating_mul(map.separate_vaults().min(in_use.max(1) as u64))
     }
 
     fn room_with(&self, more_checkpoints: u64, map: &Map, checkpoint_bytes: u64) -> Room {
