@@ -84,7 +84,8 @@ pub fn expand(mut stored: &[u8]) -> Option<Cow<'_, [u8]>> {
         let block = &mut out[start..];
         (decompressor.decompress_to_buffer(frames, block).ok()? == plain_bytes).then_some(())?;
         if columns > 1 {
-            let mut by_column = block.to_vec().into_iter();
+            let by_column = block.to_vec();
+            let mut by_column = by_column.into_iter();
             for nth in 0..columns {
                 let places = block.iter_mut().skip(nth).step_by(columns);
                 places.zip(&mut by_column).for_each(|(place, byte)| *place = byte);
