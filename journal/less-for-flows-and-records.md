@@ -25,7 +25,7 @@ So the time goes into waits for memory and for branches, in some hundred places.
 | Change | Why | Gain |
 |---|---|---|
 | A segment that waits is stored without its blocks of filler, and the queue remembers how far each direction goes on. | Most such bytes were filler, copied to cold memory and back. `whole_from` ran 104 instructions a packet. | Shards on Real: 0.93, 0.95, 0.91. Checkpoints fell from 116 MB to 61, and took 0.77, 0.80, 0.76. The two were timed together. |
-| The connections of due timers are loaded ahead, and so is what a connection holds back. A checkpoint loads 64 connections at a time. SIP and QUIC grow fewer buffers. | Each was a chain of four waits. | Shards on Real: 0.97, 0.98, 0.98, with other changes to rules and readers in the same builds. Checkpoints: 0.86, 0.82, 0.96. |
+| The connections of due timers are loaded ahead, and so is what a connection holds back. A checkpoint loads 64 connections at a time. SIP and QUIC grow fewer buffers. | Each was a chain of four waits. | Shards on Real: 0.97, 0.98, 0.98, with other changes to rules and readers in the same builds. Checkpoints: 0.86, 0.82, 0.96. **Only the parts for checkpoints and SIP were kept;** see below. |
 | The texts of records lie in one row, addresses are written by hand, and a packet with no note takes a short path. | A name was two blocks, which each stirring packet read twice only to count their bytes. | By `perf`, the general path and its texts fell from about 5.4% of the workers to 3.3%. Shards on Today: 0.97 in one pair, and checkpoints 0.86. |
 | A new flow's first sight takes one search of each table, where it took three. | Its name and its place share a group. | Not timed alone. It is in the last row's 0.97. |
 | Rules that only mask `flags` no longer make ingress ship PSH. | `listed_contact` handles `flow_started`. So with a feed, a segment with PSH and no body had no common class, and took the general path at both ends. | `read_rare` went from 0.9% of the workers to under 0.3%, and the journal from 24.3 bytes a packet to 23.8. With a feed alone, on `seed=12,rate=100k,seconds=25,today,sealed,cut`, it went from 17.9 to 17.2. |
@@ -36,6 +36,21 @@ So the time goes into waits for memory and for branches, in some hundred places.
 
 With all of them, and that day's changes to the rules, shards on Real took 0.89, 0.91 and 0.91 of 4c152b40's CPU, and their checkpoints 0.60, 0.61 and 0.60.
 The whole cluster on Today took 0.90, 0.94 and 0.81 of 4c152b40's CPU, and its workers 0.87, 0.94 and 0.77. That build lacked the two rows before the last, and had that day's first changes to ingress and the rules.
+
+## On a quiet machine
+Each commit was then timed against its parent, as whole clusters that ran at once, three times. These are the workers' CPU.
+
+| Change | Today, all on | Real |
+|---|---|---|
+| The archiver's writer, as the archiver's CPU | 0.81, 0.82, 0.81 | |
+| Records' texts and short path | 0.88, 0.92, 0.97 | |
+| Segments that wait | | 0.92, 0.97, 0.96 |
+| Sightings and flags | 0.95, 0.96, 0.91 | |
+| Loading ahead, and fewer buffers | **1.06, 1.03, 1.05** | 1.01, 0.98, 1.02 |
+| Huge pages | 0.96, 0.97, 1.00 | 0.94, 0.97, 0.97 |
+
+**Wrong guess:** that loading more of a connection ahead was free. `seine detect` lost too, by 1.08, 1.04 and 1.04, so the loss lay in the path of packets and not in checkpoints.
+Whether it was those loads or the larger first buffers for QUIC's hellos was not traced. Both were taken back, and what remains was not timed again.
 
 ## Huge pages
 Each figure is the CPU with them over that without, of one build.

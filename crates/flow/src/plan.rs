@@ -174,7 +174,7 @@ impl Plan {
         self.apply_quiet(series, config, (first, if is_plain { None } else { Some(until) }));
         self.list_active(series);
         let (mut found, connections) = (Found(&self.flows), &all.connections);
-        self.read.resize(self.active.len() + self.due.len(), 0);
+        self.read.resize(self.active.len(), 0);
         let (mut reads, mut answers) = (0, 0);
         for &index in &self.active {
             let flow = found.flow(index as usize);
@@ -183,13 +183,6 @@ impl Plan {
             self.read[reads] = flow.reading;
             reads += usize::from(flow.has(bit::HAS_CONNECTION));
             answers += usize::from(series[index as usize].marks as u8 & SYN_ACK == SYN_ACK);
-        }
-        for ((_, timer), index) in self.due.iter().zip(series.len()..) {
-            if timer.purpose.is_of_stream() {
-                let flow = found.flow(index);
-                self.read[reads] = flow.reading;
-                reads += usize::from(flow.has(bit::HAS_CONNECTION));
-            }
         }
         connections.prefetch_vacancies(answers);
         let prefetch_connections =

@@ -1,6 +1,6 @@
 //! The state of one connection, and a segment's way through it.
 
-use seine_model::{Limits, Packet, SKEW, Time, prefetch_whole};
+use seine_model::{Limits, Packet, SKEW, Time};
 use seine_protocols::{Context, FILLER, Finding};
 use serde::{Deserialize, Serialize};
 
@@ -145,18 +145,6 @@ impl Connection {
             opening: Opening::EMPTY,
             identity: Identity::default(),
             oddities: None,
-        }
-    }
-
-    /// Starts loading what it points to or, once that `has_arrived`, what that does.
-    #[inline]
-    pub(super) fn prefetch(&self, has_arrived: bool) {
-        self.audience.conversation.prefetch(has_arrived);
-        self.held.prefetch(has_arrived);
-        if !has_arrived {
-            self.recent.prefetch();
-            self.halves.iter().for_each(|half| half.stream.prefetch());
-            self.oddities.as_deref().into_iter().for_each(prefetch_whole);
         }
     }
 

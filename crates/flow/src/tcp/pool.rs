@@ -160,7 +160,7 @@ impl Connections {
         match (depth, slot) {
             (0, _) => prefetch(slot),
             (1, Slot::Whole(connection)) => prefetch_whole(&**connection),
-            (_, Slot::Whole(connection)) => connection.prefetch(depth > 2),
+            (_, Slot::Whole(connection)) => connection.audience.conversation.prefetch(depth > 2),
             _ => {}
         }
     }

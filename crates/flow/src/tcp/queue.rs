@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 
-use seine_model::{prefetch, prefetch_whole};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
@@ -145,14 +144,6 @@ impl Queue {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
-    }
-
-    #[inline]
-    pub fn prefetch(&self, has_arrived: bool) {
-        match self.0.as_deref() {
-            Some(own) if has_arrived => own.all.iter().for_each(|held| prefetch(held)),
-            own => own.into_iter().for_each(prefetch_whole),
-        }
     }
 
     pub fn has_room(&self, len: u32, max_bytes: u32) -> bool {

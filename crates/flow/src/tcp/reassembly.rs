@@ -158,11 +158,6 @@ impl Stream {
         self.next_seq
     }
 
-    #[inline]
-    pub fn prefetch(&self) {
-        self.waiting.as_deref().into_iter().for_each(|it| seine_model::prefetch(it));
-    }
-
     /// How far `seq` lies after the next byte to read.
     #[inline]
     pub fn ahead(&self, seq: u32) -> i64 {

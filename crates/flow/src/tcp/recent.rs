@@ -109,11 +109,6 @@ impl Recent {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
-        self.0.iter().for_each(|old| seine_model::prefetch(old));
-    }
-
-    #[inline]
     fn change(&mut self, change: impl FnOnce(&mut Vec<Sent>)) {
         let mut all = Vec::from(std::mem::take(&mut self.0));
         change(&mut all);

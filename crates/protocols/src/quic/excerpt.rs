@@ -188,19 +188,18 @@ impl HelloParts {
     }
 
     fn joined_name(&self) -> Option<Vec<u8>> {
-        let mut pieces = Vec::with_capacity(2 * self.runs.len() / RUN_HEAD_BYTES);
-        edges(&self.runs).for_each(|it| {
-            pieces.extend([(it.start, it.head), (it.end.saturating_sub(it.tail.len()), it.tail)]);
-        });
+        let mut pieces =
+            Vec::from_iter(edges(&self.runs).flat_map(|it| {
+                [(it.start, it.head), (it.end.saturating_sub(it.tail.len()), it.tail)]
+            }));
         pieces.sort_by_key(|(start, _)| *start);
-        let (mut joined, mut end) = (Vec::with_capacity(self.runs.len()), 0);
+        let (mut joined, mut end) = (Vec::new(), 0);
         for (start, bytes) in pieces {
             if start > end {
                 if let Some(name) = tls::first_name(&joined) {
                     return Some(name.into());
                 }
-                joined.clear();
-                end = start;
+                (joined, end) = (Vec::new(), start);
             }
             joined.extend_from_slice(bytes.get(end - start..).unwrap_or(&[]));
             end = end.max(start + bytes.len());
@@ -212,8 +211,7 @@ impl HelloParts {
         if self.hello_bytes == 0 {
             return !self.runs.is_empty();
         }
-        let mut places = Vec::with_capacity(self.runs.len() / RUN_HEAD_BYTES);
-        places.extend(edges(&self.runs).map(|it| (it.start, it.end)));
+        let mut places = Vec::from_iter(edges(&self.runs).map(|it| (it.start, it.end)));
         // Each excerpt's are in order, which a stable sort makes use of.
         places.sort();
         let reached = places.iter().fold(0, |reached, &(start, end)| match start <= reached {
