@@ -69,3 +69,23 @@ Seed 2701104. We stopped it after 480 s, at 80 s behind, and both runs together 
 
 ## The third question
 Written before the machines were borrowed. With denser checkpoints, a keeper that trims while it catches up, and lateness that blames only what has grown, does the slice keep its bounds? The full size waits for the last code, so the slice's ten machines suffice.
+
+## The third slice (a09b2b72)
+Seed 2701105. **All 8,699 attacks were named once, only the flood's frames were refused, none was dropped, and no record was given up.** One keeper lost as much time to its host as it used, for much of the first two minutes.
+
+| Alerts | Median | Slowest | What bound them |
+|---|---|---|---|
+| The opening | 3.8 s | 5.3 s | One worker machine lost a core to its host, and was shunned at second 3. |
+| The pool doubles; the partitions double | 0.8 s; 1.8 s | 1.1 s; 3.4 s | One journal was 1.3 s behind the others. |
+| The flood | 1.4 s | 7.5 s | Its onset |
+| A tap is cut off: saved, from its return | 6.2 s | 10.5 s | |
+| A worker machine freezes. | | | It was the shunned one, so the step showed nothing. |
+| A keeper loses power. | 5.2 s | 11.8 s | Its return, 25 s later |
+| Two machines are slowed. | 1.6 s | 3.5 s | No tap lost a frame. |
+| All other times | 0.6 s | 4.6 s | |
+
+Each keeper wrote about 100 MB/s. The records counted 650 packets fewer than the 1,912M that were accepted, as the first slice's had counted 571 fewer.
+
+## The last question
+Written before the machines were borrowed. With the last code, and with three archivers on one bucket, does the full day lose no honest frame and no record, and how late is its slowest alert in a recovery?
+The bucket is SeaweedFS on the archivers' disks and one more machine, since the day's records outgrow one disk. The slice runs beside it, once with this code and once with 0.7.0, since the hosts differ from hour to hour.
