@@ -58,3 +58,17 @@ The grant's figures are those of the tester and the review that found these bugs
 - While a flood is refused, a burst on its tap gets no patience if it is of the flood's size there. It cannot be told from a flood that moves.
 - A flood that is under a tenth too much passes for what has fitted. It is refused only once the source has lost 8 s.
 - Work is still priced by new flows and kept bytes. A flood that is dear for other reasons must add a tenth to its source's work, or it is left to the same rule.
+
+## On the day
+Single runs on shared virtual machines. The slice is 4.8 Mpps on five taps, and the full size 62 Mpps on 64.
+
+| Build | The opening: slice; full size | Honest frames |
+|---|---|---|
+| 4c152b40, as above | 6.9 s; it never caught up | The slice refused 1.7M and dropped 70M. The full size refused 760M. |
+| e8176e43, with the window that doubles | 2.4 s; 4.2 s | None in the opening. Later, plain surges were refused for the disks, and one slow machine dropped 58M. |
+| With the rule of a third for the disks | 5.3 s; not run when this was written | The slice refused only forged frames, and the flood's slowest alert took 7.5 s. |
+
+One profile of 4c152b40, with one tap at 500 kpps of `today`, gave admission 3.6% of the ingress's thread with no flood. Nearly all of that is the census, which reads each chunk before the spool and again after it.
+Sharing its samples would save half. That was left, since a census that starts cold after an outage takes all flows for new.
+
+The onset stays at 4 to 8 s. What stands in the way is the choice of bursts to keep: one that lasts 5 s and leaves 5.5 s of debt looks like a flood until it ends.
