@@ -41,3 +41,23 @@ No line left `testing/bugs/fixed.txt`. `testing/budget` and the simulator's chec
 These mends were not judged again.
 
 - The scenes on a flood's onset now check all else on every seed, and the 1 s last. Nine fail on that alone. Of the flood of 3,000 frames a second nothing is refused any more, since the workers make it up, so that scene asks for no refusal where it asked for over half.
+
+## From 4c152b40 to 3b77f242
+These verdicts are model-labelled too, by a model that wrote none of the changes. It read the diff, and ran only the first three budgets.
+
+| Check | Before | After | Verdict | Reason |
+|---|---|---|---|---|
+| `detect`'s budgets of `campus`, `today` and `attacks` | 1,786, 3,179 and 7,201 | 1,934, 3,366 and 7,560 | **Laxer** | They rose by 5 to 8%, and the commit gives no reason. The cost had risen earlier: 4c152b40 counts 1,928, 3,363 and 7,531. The present counts of 1,942, 3,374 and 7,588 pass the old budgets. |
+| Ingress's budgets of the same | 1,420, 1,531 and 1,978 | 1,511, 1,590 and 2,051 | **Laxer** | They rose by 4 to 6%, with no reason given. The present counts of 1,426, 1,522 and 1,981 are at the old budgets, so the gain is not kept. |
+| The day's delays from 80% of its length, for 44 s | 1 s | 14 s | **Laxer** if no machine is slowed | It is sound for the new fault. But the judge grants it by the clock, and no record shows that a machine was slowed. On several machines that takes `--slow` by hand. The other faults must be in the record. |
+| The day's alerts that were not planted | None may come | `listed_contact` may, if its subject has an entry of the feed | Laxer but sound | The day had no feed. Any other subject still fails. Without `--reference`, nothing checks that these contacts are true or complete. |
+| The simulator's times away, in `check/silence.rs` | | Also the start of a gap in which an ingress began while no capture ran | Laxer but sound | It goes by the run's own record of captures, as the checker of counts does, and adds one instant. No pinned seed shows the case. |
+| The rest of the day's judge | | Counts the history's records, and holds the archiver's memory to 5% | Stricter | The other limits are the same. |
+| Budgets of `all-on` and `real`, and the lint's types | | Two more traces, and all of `testing/roofline` | Stricter | The margins are the same. |
+| `bursts_of_any_length_write_the_same_batches` | Seven cases twice | Nine twice | Stricter | The old cases have other seeds in their second turn. |
+| Flow's `load`, the harness of records, and `count_behind` | | One more assertion each | Stricter | That of the texts' bytes follows their new measure. |
+| `every_width_finds_what_a_plain_search_does` | All line ends | All, with the sifting turned off, and also the first and the last | As strict | It has longer inputs too. A new test compares the picks with and without sifting. |
+| `dealing_by_time_is_a_stable_sort_…` | In the store | In the model, with its code | As strict | The draws and their number are the same. |
+| `records_come_back_as_they_were_packed`, a test of plans, and the simulator's overloads | | New calls, and a cost for flows that is 0 in old scenes | As strict | Loads, limits and assertions are the same. |
+
+No test was removed, and nothing in `testing/bugs` changed.
