@@ -61,8 +61,12 @@ impl Crowding {
     }
 
     /// Less than what keeps the lead from a preferred member, since all may be as crowded.
-    pub fn as_sync_time(&self, config: &Config) -> Duration {
-        (self.delay * u32::from(self.matters)).max(self.steal).min(config.slow_sync * 9 / 20)
+    ///
+    /// Members disagree on whether waits matter. So they always count up to the sync time of the
+    /// `leader` that this one follows, which would otherwise take it for the quicker.
+    pub fn as_sync_time(&self, config: &Config, leader: Duration) -> Duration {
+        let delay = if self.matters { self.delay } else { self.delay.min(leader) };
+        delay.max(self.steal).min(config.slow_sync * 9 / 20)
     }
 }
 
@@ -87,4 +91,12 @@ fn each_relapse_lengthens_the_rest_and_long_waits_prolong_it() {
         })
     });
     assert_eq!(rests, [59, 239, 959, 59, 109].map(Some));
+}
+
+#[test]
+fn waits_that_do_not_matter_still_count_beside_a_slow_leader() {
+    let (config, mut crowding) = (Config::new(1, vec![1], 1), Crowding::default());
+    crowding.set(&config, Duration::ZERO, Duration::from_millis(8), false);
+    let told = |leader_ms| crowding.as_sync_time(&config, Duration::from_millis(leader_ms));
+    assert_eq!([0, 70, 112].map(|it| told(it).as_millis()), [0, 70, 96]);
 }

@@ -124,12 +124,13 @@ impl Replica {
 
     /// An unfit member holds up its group as a slow disk does. A congested one is still its better.
     fn sync_time(&self) -> Duration {
+        let leaders = self.senders_sync_time * u32::from(self.leader.is_none());
         let unfit = match () {
             _ if self.is_unfit => self.config.slow_sync * 2,
             _ if self.now < self.congested_until || self.crowding.rests(self.now) => {
                 self.config.slow_sync * 3 / 4
             }
-            _ => self.crowding.as_sync_time(&self.config),
+            _ => self.crowding.as_sync_time(&self.config, leaders),
         };
         self.consensus.store().sync_time().max(unfit)
     }

@@ -61,7 +61,7 @@ pub struct Replica {
     crowding: crowding::Crowding,
     now: Duration,
     has_input: bool,
-    /// Of the message that is being taken.
+    /// Of the latest message, which for a follower is its leader's.
     senders_sync_time: Duration,
     /// Found while taking a message or reading, and returned by the next `drive`.
     failure: Option<Error>,
