@@ -23,3 +23,4 @@ To tell them always would have kept the lead from a preferred keeper whenever al
 ## What is left
 The scene still fails under 3 of 300 draws (`SIM_DRAW` 61, 172 and 232), for a second cause. There one follower's input does wait only 2 ms, against the leader's 25 to 35, so the handover follows the rule.
 A starved process in the simulator acts at once and is then busy for its turn. Control's news comes every 200 ms and a keeper beats every 100 ms, so the news can keep falling into the idle half of a beat.
+A beat of 93 ms was tried and dropped: none of 300 draws then failed with turns of 50 ms, but 8 did with turns of 700 ms, which was not traced.
