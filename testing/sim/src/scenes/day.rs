@@ -50,6 +50,19 @@ fn the_opening_loses_nothing_though_it_is_dearer_than_its_work_says() {
     });
 }
 
+/// The workers would be 13 s behind, and then catch up. With half as many open flows nothing is lost.
+#[test]
+#[should_panic(expected = "the opening cost")]
+fn known_issue_an_opening_that_leaves_the_cluster_over_10_s_behind_costs_honest_frames() {
+    carrier::<10, 200>("seconds=20,rate=20k,flows=30k").play(|scene| {
+        scene.start_taps();
+        scene.catch_up(30.0);
+        let packets = scene.run.status().packets;
+        let (refused, offered) = (packets.refused, packets.offered);
+        assert!(refused == 0, "the opening cost {refused} of {offered} frames");
+    });
+}
+
 /// As on many machines, the first large batches take over 2 s to be saved, though nothing is busy.
 #[test]
 fn nor_is_it_held_back_from_an_idle_cluster_that_is_suddenly_slow_to_answer() {

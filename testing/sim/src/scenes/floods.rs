@@ -547,6 +547,28 @@ fn nor_do_they_go_on_filling_the_journal_in_an_overload() {
     });
 }
 
+/// A round trip takes 2 s, and the tap's six batches under way hold 1.2 s. With 0.8 s it keeps up.
+#[test]
+#[should_panic(expected = "the distant tap is")]
+fn known_issue_a_tap_with_a_long_round_trip_falls_behind_and_sheds_frames() {
+    stage(3, 2, [honest(0.0..60.0)]).play(|scene| {
+        let tap = scene.writer(EAST);
+        scene.at(4.0);
+        let [tap, keepers] = [vec![tap], scene.keepers()].map(Side::from_iter);
+        let (fault, until) = (LinkFault::Echo { delay: Duration::from_secs(1) }, scene.after(60.0));
+        for (from, to) in [(tap, keepers), (keepers, tap)] {
+            scene.run.site.world.links.add_fault(from, to, fault, until);
+        }
+        scene.at(58.0);
+        let status = scene.run.status();
+        let (delay_ms, refused) = (status.delay_ms, status.packets.refused);
+        assert!(
+            delay_ms <= 5_000 && refused == 0,
+            "the distant tap is {delay_ms} ms behind, and has shed {refused} frames"
+        );
+    });
+}
+
 #[test]
 fn an_overload_costs_at_most_a_tenth_more_than_it_must() {
     fn assert_refuses_up_to<const MICROS: u64>(factor: f64) {
