@@ -1,5 +1,5 @@
 # Timing 0.7.0
-These are all the runs behind 0.7.0's figures in [Performance](../docs/performance.md). They are of 940bbfd3, on one otherwise idle virtual machine: 32 cores of an AMD EPYC, 128 GiB, Linux 6.18 and ext4.
+These are all the runs behind [0.7.0's figures](figures-of-0.7.0.md). They are of 940bbfd3, on one otherwise idle virtual machine: 32 cores of an AMD EPYC, 128 GiB, Linux 6.18 and ext4.
 0.6.0 (fa3be70e) and the first version (fedd0cd) were release builds made beforehand on another machine.
 
 ## The build
