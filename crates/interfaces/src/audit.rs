@@ -18,6 +18,8 @@ pub struct Shown {
     pub frames: u64,
     /// The least and the most that were received, since a frame's direction shows when it is read.
     pub received: [u64; 2],
+    /// Those that two feeds both hold. Each is twice among `frames` until it is read.
+    pub repeats: u64,
 }
 
 #[derive(Default)]
@@ -65,8 +67,10 @@ impl Audit {
 
     /// Frames that were unread at the start cover up as many hidden ones, until their direction is known.
     fn tighten_baseline(&mut self, shown: Shown) {
-        if let Some(Shown { frames, received: [least, _] }) = &mut self.start {
-            let gained = (shown.received[0] + *frames).saturating_sub(shown.frames + *least);
+        if let Some(Shown { frames, received: [least, _], repeats }) = &mut self.start {
+            // Any repeat that has been found since may have been among them.
+            let later = shown.frames + shown.repeats - *repeats;
+            let gained = (shown.received[0] + *frames).saturating_sub(later + *least);
             *least += gained;
             self.allowed -= gained as i64;
         }
@@ -116,7 +120,7 @@ mod tests {
         let mut look = |look: u64| {
             let (received, frames) = (counted(look), 100 * look.min(50));
             let counted = Statistics { frames: received, received, ..Statistics::default() };
-            audit.unshown(counted, Shown { frames, received: [frames; 2] })
+            audit.unshown(counted, Shown { frames, received: [frames; 2], repeats: 0 })
         };
         (1..100).map(&mut look).sum()
     }
@@ -130,17 +134,30 @@ mod tests {
     #[test]
     fn frames_that_were_unread_at_the_start_cover_up_none() {
         for sent in [0, 25, 60] {
-            let mut audit = Audit::new(1_000, Shown { frames: 60, received: [0, 60] }, false);
+            let mut audit =
+                Audit::new(1_000, Shown { frames: 60, received: [0, 60], repeats: 0 }, false);
             let counted = Statistics { received: 1_007, ..Statistics::default() };
-            let shown = Shown { frames: 60, received: [60 - sent; 2] };
+            let shown = Shown { frames: 60, received: [60 - sent; 2], repeats: 0 };
             assert_eq!((0..10).map(|_| audit.unshown(counted, shown)).sum::<u64>(), 7);
+        }
+    }
+
+    /// A crash has left a ring and the one that it had just replaced, and 42 frames are in both.
+    #[test]
+    fn frames_that_two_adopted_rings_share_are_not_hidden() {
+        for hidden in [0, 7] {
+            let unread = Shown { frames: 542, received: [0, 542], repeats: 0 };
+            let mut audit = Audit::new(1_000, unread, false);
+            let counted = Statistics { received: 1_000 + hidden, ..Statistics::default() };
+            let shown = Shown { frames: 500, received: [500; 2], repeats: 42 };
+            assert_eq!((0..10).map(|_| audit.unshown(counted, shown)).sum::<u64>(), hidden);
         }
     }
 
     /// Each look's wait brings 400 frames. `extra` is what the interface has counted beyond those shown.
     fn found_on_a_busy_link(arrivals: u64, extra: impl Fn(u64) -> u64) -> u64 {
         let mut audit = Audit::new(0, Shown::default(), false);
-        let shown = |frames| Shown { frames, received: [frames; 2] };
+        let shown = |frames| Shown { frames, received: [frames; 2], repeats: 0 };
         let mut look = |look: u64| {
             let (frames, received) = (2_000 * look, 2_000 * look + extra(look));
             let counted = Statistics { frames: received, received, ..Statistics::default() };
@@ -167,7 +184,7 @@ mod tests {
             let counted = Statistics { frames: received, received, ..Statistics::default() };
             audit.unshown(
                 counted,
-                Shown { frames: frames + arrivals, received: [frames + arrivals; 2] },
+                Shown { frames: frames + arrivals, received: [frames + arrivals; 2], repeats: 0 },
             )
         };
         (1..50).for_each(|_| _ = look(0, 0, 0));

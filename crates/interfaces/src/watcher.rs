@@ -131,8 +131,9 @@ impl Books {
     }
 
     fn shown(&mut self) -> Shown {
-        let frames = self.totals().frames - self.read.repeats;
-        Shown { frames, received: [self.read.received, frames.saturating_sub(self.read.sent)] }
+        let Read { received, sent, repeats } = self.read;
+        let frames = self.totals().frames - repeats;
+        Shown { frames, received: [received, frames.saturating_sub(sent)], repeats }
     }
 }
 
@@ -215,6 +216,8 @@ pub struct Watcher {
     counts_too_few: bool,
     /// At the last look, the interface had counted at most so many frames that this capture was not shown.
     most_unshown: i64,
+    /// The repeats that its place in the count allows for, unless a feed has been replaced since it was found.
+    placed_repeats: Option<u64>,
 }
 
 impl Watcher {
@@ -237,6 +240,7 @@ impl Watcher {
             lacked_a_holder: false,
             counts_too_few: false,
             most_unshown: 0,
+            placed_repeats: None,
             plan,
             coming,
             audit,
@@ -460,6 +464,7 @@ impl Watcher {
 
     /// Every frame that the old feed lacks by its end is in the new one.
     fn replace_feed(&mut self, mut feed: Option<Feed>) -> io::Result<()> {
+        self.placed_repeats = None;
         lock(&self.books).is_replacing = self.plan.is_some();
         let started = feed.as_mut().map(|feed| feed.inlet.start()).transpose();
         if let Ok(Some(())) = started {
@@ -492,6 +497,7 @@ impl Watcher {
             last = self.device.statistics()?;
             Ok([self.counted(), before].map(|own| last.frames.wrapping_sub(own) as i64))
         })?;
+        self.placed_repeats = Some(lock(&self.books).read.repeats);
         self.most_unshown = last.frames.wrapping_sub(shown.frames) as i64;
         let (series, extends, seen) = (self.device.series(), self.device.extends(), last.frames);
         self.counters = Counters { series, extends, seen_before, seen, ..self.counters };
@@ -514,6 +520,11 @@ impl Watcher {
         // On a busy link, some frames are on their way to the capture at every moment.
         thread::sleep(PASSAGE);
         let shown = lock(&self.books).shown();
+        // The place was found while these were still counted twice.
+        if let Some(placed) = &mut self.placed_repeats {
+            let found = shown.repeats - mem::replace(placed, shown.repeats);
+            self.counters.seen_before += found as i64;
+        }
         let unshown = self.audit.unshown(counted, shown);
         let hidden = if unshown > 0 && self.device.shows_all_it_counts() { unshown } else { 0 };
         self.counters.kernel_drops += hidden;
