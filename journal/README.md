@@ -26,6 +26,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Making a trace cheaply, one tap at a time](trace-generator.md)
 - [What to share, and which hash](sharing.md)
 - [Measuring against the limits](roofline-command.md)
+- [The day with a carrier's settings](a-carriers-day.md)
 
 ## Capture
 - [Reading a live interface](live-capture.md)
@@ -78,6 +79,10 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Frames of one nanosecond](frames-of-one-nanosecond.md)
 - [A tap waits for the keepers' disks](a-tap-waits-for-disks.md)
 - [A spool folder's name holds on one machine](spool-folders-and-their-machines.md)
+- [Ingress, read instruction by instruction](ingress-by-its-instructions.md)
+- [Slices on huge pages](slices-on-huge-pages.md)
+- [Packed gauges](packed-gauges.md)
+- [Reading a backlog's frames once](culling-once.md)
 
 ## Journal, replication and transport
 - [How much of the Raft library to use](raft-library.md)
@@ -99,6 +104,9 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What the rewrites had cost small loads](small-loads.md)
 - [Founding by a command](founding-by-command.md)
 - [A restore does not reopen the past](restore-keeps-the-time.md)
+- [Compressing checkpoints and images](compressed-state.md)
+- [Reading a backlog once](reading-a-backlog-once.md)
+- [Threads that sleep, and what keepers still spend](threads-that-sleep.md)
 
 ## Flows and workers
 - [Flows in bursts, on flat tables](flows-in-bursts.md)
@@ -132,6 +140,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [Loading checkpoints on all threads](loading-on-all-threads.md)
 - [One skew and one wait](one-skew.md)
 - [Padding within the IP length](padding.md)
+- [Less for flows, records and the archiver](less-for-flows-and-records.md)
+- [Recovering on all machines](recovering-on-all-machines.md)
 
 ## Protocols and verdicts
 - [One registration for a protocol, and one declaration for an event](protocol-registry.md)
@@ -177,6 +187,7 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [New journals and partitions under load](reshaping.md)
 - [A rule's samples and counts decide its layout too](evidence-and-counts-are-placed-whole.md)
 - [Lists behind NAT64](nat64-and-lists.md)
+- [Marks on events, and plans in cold caches](marks-and-cold-plans.md)
 
 ## Alerts and operations
 - [One search, in the alert log](alert-search.md)

@@ -89,3 +89,6 @@ Each keeper wrote about 100 MB/s. The records counted 650 packets fewer than the
 ## The last question
 Written before the machines were borrowed. With the last code, and with three archivers on one bucket, does the full day lose no honest frame and no record, and how late is its slowest alert in a recovery?
 The bucket is SeaweedFS on the archivers' disks and one more machine, since the day's records outgrow one disk. The slice runs beside it, once with this code and once with 0.7.0, since the hosts differ from hour to hour.
+
+## The same question again
+Written before the run, on the same machines. The bucket of the run above filled at second 190 by our own mistake: three of its four disks were never used. So it says nothing of the records, and their backlog made the keepers' disks tight for all the faults.

@@ -61,3 +61,6 @@ These verdicts are model-labelled too, by a model that wrote none of the changes
 | `records_come_back_as_they_were_packed`, a test of plans, and the simulator's overloads | | New calls, and a cost for flows that is 0 in old scenes | As strict | Loads, limits and assertions are the same. |
 
 No test was removed, and nothing in `testing/bugs` changed.
+
+Afterwards the budgets were renewed in f28de793, which gives the reason. Those of ingress are within 2% of the old ones again. Those of `detect` stay 6 to 9% higher, and so laxer: that is what the fixes since 0.7.0 cost.
+The day's judge now fails unless an ingress machine and a worker machine have recorded that they were slowed.

@@ -66,7 +66,8 @@ def act(args: argparse.Namespace, day: Day, operator: Operator) -> None:
             prepare(operator, day, args.keepers)
         case "part":
             taps = tap_flags(day, args.record, args.name, args.tap) if args.tap else []
-            run_part(start(operator, args.record, args.tier, args.name, *taps, *args.seine_flags), day, args.slow)
+            process = start(operator, args.record, args.tier, args.name, *taps, *args.seine_flags)
+            run_part(process, day, args.record, args.tier if args.slow else None)
         case "found":
             found(operator, day, args.record)
         case "watch":

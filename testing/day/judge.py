@@ -76,6 +76,9 @@ def check_steps(day: Day, record: Path) -> Iterator[str]:
     steps = {"scale", "reshape", "cut", "freeze", "power loss"}
     for step in steps - {phase.name for phase in phases(day, record)}:
         yield f"the record has no finished {step}"
+    for tier in ["ingress", "worker"]:
+        if not (record / f"slowed-{tier}").exists():
+            yield f"no {tier} machine was slowed"
 
 
 def check_delays(day: Day, record: Path, alerts: list[Alert]) -> Iterator[str]:

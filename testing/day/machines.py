@@ -49,18 +49,20 @@ def start(
     return process
 
 
-def slow_down(day: Day, pids: list[int]) -> None:
-    """Holds these processes to a third of their speed, in that step of the day."""
+def slow_down(day: Day, record: Path, pids: dict[str, int]) -> None:
+    """Holds a process of each of these tiers to a third of its speed, in that step of the day."""
     sleep_until(day.at(SLOW))
     while time.time() < day.at(SLOW) + SLOW_SECONDS:
         for sent, turns in [(signal.SIGSTOP, 2), (signal.SIGCONT, 1)]:
-            for pid in pids:
+            for pid in pids.values():
                 os.kill(pid, sent)
             time.sleep(turns * SLOW_TURN)
+    for tier in pids:
+        (record / f"slowed-{tier}").touch()
 
 
-def run_part(process: subprocess.Popen[bytes], day: Day, is_slow: bool) -> None:
+def run_part(process: subprocess.Popen[bytes], day: Day, record: Path, slow_tier: str | None) -> None:
     signal.signal(signal.SIGTERM, lambda *_: process.terminate())
-    if is_slow:
-        threading.Thread(target=slow_down, args=(day, [process.pid]), daemon=True).start()
+    if slow_tier:
+        threading.Thread(target=slow_down, args=(day, record, {slow_tier: process.pid}), daemon=True).start()
     process.wait()

@@ -91,7 +91,8 @@ class Stage:
             self.processes[name].kill()
             self.processes[name].wait()
             self.start_keeper(name)
-        slow_down(self.day, [self.processes["i1"].pid, self.busiest_worker_node().pid])
+        slowed = {"ingress": self.processes["i1"].pid, "worker": self.busiest_worker_node().pid}
+        slow_down(self.day, self.record, slowed)
 
 
 def rehearse(program: str, day: Day, record: Path) -> None:
