@@ -25,6 +25,9 @@ use crate::timers::{A_WHILE, AT_WORK_WITHIN, FLOW_LASTS_S};
 
 /// State that one byte of journal can cause: a spoofed SYN is about 20 bytes.
 const STATE_PER_JOURNAL_BYTE: u64 = 16;
+/// The share of the room that a file's unsaved frames may be expected to take. The census can be a third too
+/// low, and the room is heard of late.
+const ROOM_UNDER_WAY: f64 = 1.0 / 3.0;
 const LEAST_CREDIT_BYTES: u64 = 64 << 10;
 /// A paced file reads on through a fault, with this many times the credit. Work that it put off
 /// would compete with the recovery.
@@ -319,7 +322,7 @@ impl Admission {
             let credit = if self.is_held(view) {
                 room_bytes(view)
             } else {
-                file_credit_bytes(view, outgoing, paced)
+                file_credit_bytes(view, outgoing, paced).min(dense_credit_bytes(view, source))
             };
             if credit < tuning.file_credit_bytes {
                 permit.batch_bytes = permit.batch_bytes.min(credit as usize / 2);
@@ -370,6 +373,14 @@ fn file_credit_bytes(view: &View, outgoing: &Outgoing, paced: bool) -> u64 {
     let on_disks =
         view.clock.pressure.file_credit_bytes.filter(|_| !paced || is_ahead(view, outgoing));
     credit_bytes(view, paced).min(on_disks.unwrap_or(u64::MAX).max(LEAST_CREDIT_BYTES))
+}
+
+/// Thinned frames can take far more memory than journal, as lone fragments do.
+fn dense_credit_bytes(view: &View, source: &Applicant) -> u64 {
+    let census = &source.intake.census;
+    let state_per_byte = census.state_bytes_per_s() / census.journal_bytes_per_s().max(1.0);
+    let room = view.clock.pressure.room_bytes_per_source.unwrap_or(u64::MAX) as f64;
+    ((room * ROOM_UNDER_WAY / state_per_byte.max(1.0)) as u64).max(LEAST_CREDIT_BYTES)
 }
 
 /// Whether a source with a pace of its own must wait until some of its backlog is saved.
