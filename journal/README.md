@@ -27,6 +27,8 @@ names. [Performance](../docs/performance.md) has today's. A file whose design wa
 - [What to share, and which hash](sharing.md)
 - [Measuring against the limits](roofline-command.md)
 - [The day with a carrier's settings](a-carriers-day.md)
+- [Figures of 0.7.0](figures-of-0.7.0.md)
+- [Timing with a carrier's settings](timing-with-settings.md)
 
 ## Capture
 - [Reading a live interface](live-capture.md)

@@ -90,5 +90,56 @@ Each keeper wrote about 100 MB/s. The records counted 650 packets fewer than the
 Written before the machines were borrowed. With the last code, and with three archivers on one bucket, does the full day lose no honest frame and no record, and how late is its slowest alert in a recovery?
 The bucket is SeaweedFS on the archivers' disks and one more machine, since the day's records outgrow one disk. The slice runs beside it, once with this code and once with 0.7.0, since the hosts differ from hour to hour.
 
+## The last slices (3b77f242)
+Three ran at once, each on machines of its own. In both runs of this code all attacks were named once, only the flood's frames were refused, none was dropped, and no record was given up.
+**0.7.0's run is no fair comparison:** its keepers lost about 2 cores to their hosts, and the others' 0.2. It ended 109 s behind, with 2,053 attacks not yet named. The first column is therefore an earlier run of 0.7.0 with the same settings.
+
+| Slowest alert, s | 0.7.0, earlier | 0.7.0, seed 2701109 | Seed 2701107 | Seed 2701108 | Aim |
+|---|---|---|---|---|---|
+| The opening | 5.7 | 7.1 | 2.6 | 2.0 | 3 |
+| The flood | 2.5 | 11.1 | 3.2 | 2.8 | |
+| A tap is cut off: saved, from its return | 13.6 | 38.2 | 9.9 | **10.4** | 10 |
+| The same: provisional | | 16.2 | **10.7** | **10.8** | 10 |
+| A worker machine freezes. | 19.1 | 67.6 | 6.6 | 4.2 | 10 |
+| A keeper loses power. | 12.1 | 109 | 4.9 | 6.0 | 10 |
+| Two machines are slowed. | | 109 | 0.8 | 0.8 | |
+| With no fault, outside the opening and the flood | 3.3 | 4.4 | **1.5** | 0.7 | 1 |
+| A keeper's writes with no fault, MB/s | 125 | 119 | **88 to 99** | **91 to 99** | 85 |
+
+Provisional alerts begin only after 10 s, by design. The 1.5 s came once, at second 390, and was not traced. The judge also counts alerts of up to 1.5 s in the second run's last quarter, which came 11 s after its keeper's return. The keeper's loss of power was real, and the frozen machine had shards in both.
+
+The records lacked 598 and 594 of 1,906M packets. `seine detect --flows` lacks 14 of 66M at the same rate, and none of 25M at 1 Mpps, so the cluster is not the cause. We take it for unlike packets that pass for copies, since a packet is known by 12 bits, but did not prove it.
+
+## Third run at full size (3b77f242)
+Seed 2701106, all 600 s. All 12,981 attacks were named once, and no honest frame was lost. Alerts took up to 8.1 s in the opening, 7.3 s in the flood, 22.4 s from the taps' return, 26.0 s in the freeze, 13.7 s in the power loss and 16.7 s beside the slowed machines.
+From second 190 the bucket was full, and 1,081M records were given up. Their backlog of 4 GiB kept the disks tight, and the repair then took four minutes. So **an archive that fails makes recovery slower,** though no alert waits for it directly.
+
 ## The same question again
 Written before the run, on the same machines. The bucket of the run above filled at second 190 by our own mistake: three of its four disks were never used. So it says nothing of the records, and their backlog made the keepers' disks tight for all the faults.
+
+## Last table (3b77f242)
+Seed 2701110, all 600 s, on 77 machines with 408 cores. They had run before, so their memory was not fresh. The last slices and both runs cost 259 core-hours, and all runs on this page 390.
+
+**All 12,979 attacks were named once, only the flood's 772M frames were refused, and none was dropped. But 65M of 1,682M records were given up, and recovery took over 14 s.** They are listed as a gap. PyArrow counted the others, since DuckDB could not read the bucket there.
+
+| Phase | Taps | Worker nodes | Saved | Limit | Computing | Sending and disks | Withheld; idle | What the last ones waited for |
+|---|---|---|---|---|---|---|---|---|
+| Steady, typical | 0.42 / 0.44 / 0.45 | 0.64 / 0.68 / 0.81 | **0.91** | 0.03 | 8% | 12% | 4%; 73% | Rounds, and the reading's own 0.2 s |
+| Last quarter, slowest 1% | 0.4 / 0.4 / 0.6 | 0.8 / 0.9 / 0.9 | **1.5** | 0.03 | | | | The store |
+| The opening, slowest 1% | 0.4 / 0.4 / 3.6 | 4.3 / 4.8 / 4.8 | **6.0** | 1.0 | 11% | 16% | 5%; 65% | Three taps held the horizon in turn, while keepers wrote 4.1 GB/s. |
+| Flood, slowest 1% | 6.8 / 7.7 / 11.1 | 11.5 / 11.6 / 11.8 | **12.3** | 0.03 | 15% | 14% | 3%; 64% | It was let in for over 11 s, and opened 70M flows. |
+| Four taps are cut, slowest 1% | 0.5 / 0.5 / 30.7 | 32.7 / 33.2 / 33.3 | **34.2** | The cut, and 0.6 | 12% | 13% | 3%; 69% | The fault, and then a repair at about twice the traffic's pace |
+| A worker machine freezes, slowest 1% | 14.5 / 16.5 / 19.1 | 19.5 / 19.7 / 20.6 | **20.0** | 1.7 | 7% | 9% | 3%; 78% | The taps, on tight disks. One ingress machine held the horizon 79% of the time. |
+| A keeper loses power, slowest 1% | 1.1 / 1.1 / 2.1 | 2.5 / 2.5 / 3.5 | **3.5** | About 1 | | | | Elections |
+| Two machines are slowed, typical | 0.4 / 0.5 / 0.5 | 0.6 / 0.8 / 1.2 | **1.1** | 0.03 | | | | The slowed worker machine, which lost its shards after 8 s. No tap lost a frame. |
+
+In the last quarter Seine took 48 cores, or 780 ns a packet: 15.3 at ingress, 7.5 on keepers, 23.6 on workers and 1.9 for the archivers. The limit with the settings off is 4.2. [Performance](../docs/performance.md#the-worst-day) has the alerts' delays.
+
+## What stands in the way
+| What | The measurement | What to try |
+|---|---|---|
+| **Tight disks cost records.** | 4M were given up after the flood's onset, and 61M in the repair. The status said `disks_tight` both times, which cuts a backlog's bound to a sixteenth. That this was the cause is inferred. | Hold a repair to the archivers' pace, or keep a backlog out of checkpoints that can be replayed. |
+| **A flood's onset is 7 to 12 s at this size.** | The workers can nearly take it, so its debt grows slowly. | The manual promises 8 s. |
+| **Disks of 8 GiB stop the other taps in a cut.** | The median tap was 6 s behind in the cut and 13 s in the freeze. The manual asks for 32 GiB, which these machines do not have. | Fewer journal bytes. Before the gauges were packed they alone were 74 MB/s on the slice, so 85 needs a denser format. |
+| Worker machines are shunned one after another. | Eight were in this run, of which one was slowed on purpose. Their threads are a quarter busy, so it cost no frame. | Tell the clearing of fresh memory from a host's theft. |
+| A spool that is half full gives a missing tap up. | In the second table's run that cost one returning tap 174,282 frames, which were counted. This is inferred from the sources that opened anew and the spools' sizes. | It is as designed, and follows from the tight disks. |

@@ -106,3 +106,18 @@ Each has a file. The manual lists what is [open](../docs/known-issues.md).
 - [Victims were made up, left out, or foreign](bugs/wrong-victims.md)
 - [A flood that was refused for tight disks came back](bugs/flood-returns-to-tight-disks.md)
 - [A quiet tap was cut for another's backlog](bugs/quiet-tap-is-cut-for-anothers-backlog.md)
+- [An answer of DNS joined a name of TLS](bugs/an-answer-joined-a-name-of-tls.md)
+- [A checker missed a moment without any capture](bugs/checker-misses-a-moment-without-capture.md)
+- [Culling a backlog starved the ring](bugs/culling-starves-the-ring.md)
+- [A burst that had ended paid for the traffic that followed](bugs/ended-burst-pays-for-what-follows.md)
+- [Keepers that are all as crowded trade their leads](bugs/equally-crowded-keepers-trade-leads.md)
+- [A file's flood of fragments filled the memory before it was refused](bugs/files-credit-outruns-the-memory.md)
+- [A refused flood's sample came too early, and grew unfelt](bugs/floods-sample-overshoots.md)
+- [Full links passed for dead nodes](bugs/full-links-passed-for-dead-nodes.md)
+- [The hold measured its own window](bugs/hold-measures-its-own-window.md)
+- [A late cluster blamed honest connections](bugs/late-cluster-blames-honest-connections.md)
+- [One keeper's full disk holds all checkpoints, and then all alerts](bugs/one-full-disk-holds-all-checkpoints.md)
+- [A keeper that restarts trims nothing for a lap, and fills its disk](bugs/restarted-keeper-trims-nothing.md)
+- [A slight surge paid for others, and took a tap's time](bugs/slight-surge-pays-and-is-followed.md)
+- [Sound nodes passed for slow](bugs/sound-nodes-passed-for-slow.md)
+- [Two adopted rings counted false drops](bugs/two-adopted-rings-count-false-drops.md)

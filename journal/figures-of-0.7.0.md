@@ -52,3 +52,31 @@ With less room, alerts are later. In the runs below, 0.7.0 shared 8 cores with t
 
 ## The build
 A fresh `cargo build --release` of 0.7.0 took 103 s on 32 idle cores, and 1,824 s of CPU. That is one run, after `cargo fetch`.
+
+## The worst day
+Networks, a feed and the history were off.
+[The day](../testing/day/README.md) is 62 Mpps on 64 live taps, which stands for 400 Gbps, with 40M flows held open. The frames were generated inside ingress with cut payloads, so nothing was captured.
+This is one run of 940bbfd3, shortened to 10 minutes. It used 73 shared virtual machines: 16 of 6 cores for ingress, 40 keepers of 4 cores and 8 GiB of disk, 16 of 8 cores for workers, and a recorder. Their hosts withheld 16 to 23 cores.
+Alerts were checked against the planted attacks, not the reference. **Delays depend much on those hosts.** In [two runs shortly before](robbed-machines.md), on far busier ones, alerts took up to 18 s with no fault, and one refused honest frames.
+
+**The day did not hold, because some alerts were late.** All 12,977 attacks were named once, and no decoy. Each of the 37,106M accepted packets was applied once. The 855M refused frames were all the flood's.
+Outside the opening and the faults with their repairs, 98.7% of the alerts were in time, and the slowest took 1.9 s.
+
+| Alerts | Median | Slowest | Allowed |
+|---|---|---|---|
+| While the flows open | 2.4 s | 4.5 s | 1 s |
+| While the pool doubles in 16 s; the partitions in 10 s | 0.55 s; 0.50 s | 1.4 s; 1.7 s | 1 s |
+| In the flood | 0.50 s | 1.3 s | 1 s |
+| Four taps are cut off for 30 s: provisional | 4.8 s | 11.5 s | 14 s |
+| The same: saved, from the taps' return | 11.3 s | 18.2 s | 14 s |
+| A worker machine freezes. | 0.71 s | 6.4 s | 14 s |
+| A keeper loses power. | 0.47 s | 1.8 s | 14 s |
+| The last quarter | 0.42 s | 1.1 s | 1 s |
+| All other times. The slowest were in the end of the cut's repair. | 0.48 s | 8.6 s | 1 s |
+
+| In the last quarter | Seine's cores | Whole machines' cores | Memory |
+|---|---|---|---|
+| Ingress | 12.0, and 10.3 for the generator | 25.0 | 20 GiB |
+| Keepers | 6.3 | 33.7, mostly for their virtual networks and disks | 9 GiB, and 116 GiB of disk |
+| Workers | 9.5 | 14.9 | 38 GiB |
+

@@ -91,7 +91,7 @@ The cluster is the same, and the day again has 600 s, since the opening will sti
 
 ## Third table (a4a1505b)
 One run, with seed 20270115, for 86 core-hours. **All 12,980 attacks were named once, no frame was dropped, and only the flood's were refused.** The day still failed on delay in every phase but the power loss.
-[Performance](../docs/performance.md#the-worst-day) has the alerts' delays. The hosts withheld 40 cores, between the first run's 23 and the second's 57, and no ingress machine was as slow as the second's worst. So this run does not show that the slow tap's fault is mended.
+The hosts withheld 40 cores, between the first run's 23 and the second's 57, and no ingress machine was as slow as the second's worst. So this run does not show that the slow tap's fault is mended.
 
 | Phase | Taps | Worker nodes | Saved | First table's saved |
 |---|---|---|---|---|
